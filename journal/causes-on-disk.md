@@ -72,7 +72,7 @@ are written throughout, the root and two more machines hold two minutes of that,
 ## What is left
 
 - A value that made the job fail can be replayed, if a line was printed after it. `--accept-changed-inputs` observes afresh.
-- The log is as safe as seat 0's job save, and no safer. If all three disks are gone and a former holder's shorter log is there, records that lag by a power cut can hide that.
+- The log is as safe as seat 0's job save, and no safer. If all three disks are gone and a former holder's shorter log is there, no record may tell of the last half second's lines, or of Zarr writes.
 - Files that a program writes by itself, such as the flood's live tables, are not covered.
 
 ## What the simulator found
@@ -82,3 +82,36 @@ no line for that reason. A third of the ranks of a random program that observes 
 
 The first 276 schedules had 33 failures. The one that was traced had a pod with more machines than seats: the leader polled machines that have no workers, and so the pod never seemed to get further.
 The same mistake is the first row of the table in [observed-values.md](observed-values.md). With that mended, seeds up to 1,500 passed, and so did 3,000 schedules that favour power cuts, stops and lost pods.
+
+## Restored disks
+
+[An independent check](fault-campaigns.md#after-the-chain-of-records-and-the-cause-log) found two resumes that contradicted printed lines with no notice, and one that repeated all lines since the job save.
+They had two causes. Between job saves only the root recorded the mark, and it also holds the log, so both went back together. And the planner passed over a log that no record named.
+
+`has_shown_more_than` in `first_mark.cpp` now decides whether the log at hand explains all output. It does not if:
+
+- A record has a later line than the log. The voters now record the mark too, at most every 250 ms. They are at most 15 at any size, and a resume needs most of them.
+- The last run needed a log although it was handed no values, and only its parent's log is here. That holds for Zarr writes too, which have no mark.
+- There is a log of a later run, which no record names. The new run is numbered above it, so this is said once.
+
+| option, judged by reading | verdict |
+|---|---|
+| Replay the forgotten run's log. | Nothing says what program or inputs it had, so its values could reach other calls. |
+| Refuse, as for two histories. | The forgotten run has no save, so there is only one to choose. |
+| The three holders record the mark. | It outlasts the root's disk, but goes back with the log when they are restored. |
+| Every machine records it. | 4,096 syncs for each mark, perhaps on one shared file system. |
+| The root raises `output.alike_since` once its own log counts. | It would cover all Zarr writes after a restore from an earlier run. But entries do not travel from the root to other disks. |
+
+On six machines, one run each:
+
+| | before | now |
+|---|---|---|
+| all three holders restored | 156 lines contradicted, with no notice | 144 replaced, with the notice |
+| a backup copied over `--dir` | 150 contradicted, with no notice | 150 replaced, with the notice |
+| the root's disk lost in a power cut | 288 repeated, or 48 supersteps | 48 repeated, or 8 supersteps |
+
+The first draft let the voters record every mark. But lines that the root keeps for an absent launcher count as printed, and with its disk lost they would no longer have come again.
+So once a run has kept a line without an archive, the voters record the mark only when they write a record anyway, as all machines did before.
+
+Still open, with an expected failure in `tests/cli/test_causes.py`: restore an old backup, run it, and copy a newer backup over that. The forgotten run's number is then no higher than the record's.
+So its log looks like one that a failed start has left on a spare, and to heed those would give up sound replays. A log that named its parent and what it had shown could tell them apart.

@@ -149,7 +149,7 @@ No finished run had a wrong total or a missing line, and no sound resume was ref
 
 | seen | |
 |---|---|
-| A resume that may differ printed other lines without saying so, if the mark of the last line was gone: with the disks that held the cause log, or under a copied backup | Fixed. Between job saves only the root records that mark, so the notice now needs no mark, unless the last run was stopped |
-| Stop at 26, copy the folders, run to 54, cut the power, and put the copies of all three holders back. The resume contradicts 174 lines, with no notice | Open. Their old log reaches the last line that the other disks know of. With two holders put back, all values are replayed |
-| The same with a copy of all folders laid over `--dir`, if the later run had no job save | Open. It is taken for a plain restore, although the later run's logs lie there |
-| If the root's disk is lost in a power cut, all lines since the last job save come again, with the same values: 294 here | As in 0.3.0, which repeated 276. The manual speaks only of "its last lines" |
+| A resume that may differ printed other lines without saying so, if the mark of the last line was gone: with the disks that held the cause log, or under a copied backup | Fixed. Between job saves only the root recorded that mark, so the notice now needs no mark, unless the last run was stopped |
+| Stop at 26, copy the folders, run to 54, cut the power, and put the copies of all three holders back. The resume contradicts 174 lines, with no notice | [Fixed](causes-on-disk.md#restored-disks): it says that it replaces them. Their old log reached the last line that the other disks knew of. With two holders put back, all values are replayed |
+| The same with a copy of all folders laid over `--dir`, if the later run had no job save | Fixed likewise. It was taken for a plain restore, although the later run's logs lay there |
+| If the root's disk is lost in a power cut, all lines since the last job save come again, with the same values: 294 here | As in 0.3.0, which repeated 276. Fixed: the voters record the mark too |

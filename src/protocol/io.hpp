@@ -102,7 +102,9 @@ struct DiskFailed {
 };
 
 // The answer to Print, in the same order: all its lines are written.
-struct Printed {};
+struct Printed {
+  bool is_only_kept = false;  // on this disk, for a launcher that is away, and in no archive
+};
 
 // Or else this, after which nothing more is printed.
 struct PrintFailed {

@@ -162,7 +162,10 @@ void Machine::Parts::handle(Input input, Time now) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
-          [&](input::Printed&) { pod_member_->note_printed(); },
+          [&](input::Printed& printed) {
+            context_.decisions.has_kept_lines |= printed.is_only_kept;
+            pod_member_->note_printed();
+          },
           [&](input::PrintFailed& failed) { context_.conclude(Outcome::kHalted, failed.reason); },
           [&](input::ResultsDelivered& delivered) {
             pod_member_->image_store().release(delivered.point);

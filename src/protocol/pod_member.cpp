@@ -12,6 +12,7 @@
 namespace polder {
 namespace {
 
+constexpr Duration kGapBetweenVotersMarks = 250ms;
 constexpr Duration kLongestWaitForLastLines = 10s;
 
 std::string names_of(const std::vector<Member>& members) {
@@ -275,7 +276,6 @@ void PodMember::print_lines() {
 void PodMember::note_printed() {
   printer_.note_printed();
   if (term_->leader) term_->leader->announce();
-  unrecorded_lines_ = true;
 }
 
 bool PodMember::start_workers() {
@@ -441,14 +441,18 @@ DiskRecord PodMember::record() const {
 }
 
 // The mark of what is printed moves with every round, so it is written only when it matters, and
-// never faster than the disk takes it: saves would queue behind the marks.
+// never faster than the disk takes it: saves would queue behind the marks. The voters write it too,
+// since a resume has most of their disks, and may lack the root's. But lines that only that disk
+// has must then be printed again.
 void PodMember::keep_record() {
-  const bool due =
-      disk_recorder_.is_behind() || (unrecorded_lines_ && !disk_recorder_.is_writing_a_mark() &&
-                                     recording_.allows(context_.now, kPatience));
-  if (!due) return;
-  unrecorded_lines_ = false;
-  disk_recorder_.write(record());
+  const JobDecisions& decisions = context_.decisions;
+  const auto is_mark_due = [&] {
+    return decisions.last_line > disk_recorder_.record().value().last_line &&
+           (is_root() || (context_.votes() && !decisions.has_kept_lines)) &&
+           !disk_recorder_.is_writing_a_mark() &&
+           recording_.allows(context_.now, is_root() ? kPatience : kGapBetweenVotersMarks);
+  };
+  if (disk_recorder_.is_behind() || is_mark_due()) disk_recorder_.write(record());
 }
 
 void PodMember::stop_workers() {

@@ -124,7 +124,6 @@ class PodMember {
                               image_store_, workers_by_seat_, orders_.standing};
   bool is_newcomer_ = view().number > ViewNumber{};  // until its first orders
   std::optional<Failure> failure_;
-  bool unrecorded_lines_ = false;
   Throttle recording_;
 };
 

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from cli.halting import interrupt_twice, slow_disks
-from local_cluster import wait_until
+from local_cluster import run, wait_until
 from scripted import PYTHON_ENV, script
 
 # No two executions observe the same. The program stands at each step N that has a file `gate-N`.
@@ -27,6 +27,8 @@ DICE = """
             step.print(step.number, "gave", step.get(total))
 """
 SIX = "--shape 2x4 --local 6 --save-every job=20"
+UNSAVED = SIX.replace("job=20", "job=100")
+REPLACES = "replace any that were printed"
 
 
 @pytest.fixture
@@ -110,22 +112,86 @@ def test_a_resume_that_lacks_the_values_says_so_and_prints_again(dice, tmp_path,
     for log in logs:
         log.unlink() if fate == "removed" else log.write_bytes(log.read_bytes()[:50])
     second = dice().finish()
-    assert second.status == 0 and "replace any that were printed" in second.stderr
+    assert second.status == 0 and REPLACES in second.stderr
     kept = first.stdout[: first.stdout.index("\n19 gave") + 1]
     check_one_story(kept, second.stdout)
 
 
 def test_it_says_so_also_if_the_mark_of_the_last_line_is_lost_with_them(dice):
-    options = SIX.replace("job=20", "job=100")
-    first = dice(options, gate=35)
+    first = dice(UNSAVED, gate=35)
     wait_until(lambda: "\n34 " in first.stdout, "lines")
     first.kill()
     shutil.rmtree(first.directory / "m0")
     for log in first.directory.glob("m*/.polder-causes/*"):
         log.unlink()
-    second = dice(options).finish()
-    assert second.status == 0 and "replace any that were printed" in second.stderr
+    second = dice(UNSAVED).finish()
+    assert second.status == 0 and REPLACES in second.stderr
     check_one_story(second.stdout)
+
+
+def last_line_on(disk):
+    """The round of its mark. In CBOR a number below 24 is the one byte after its key."""
+    record = disk / "record"
+    return record.read_bytes().partition(b"last_line")[2][0] if record.exists() else 0
+
+
+def copy_over(source, target):
+    assert run("cp", "-aT", source, target).status == 0
+
+
+def cut_at(dice, gate):
+    """Cuts the power once all six machines, which are all voters, have marked the last line."""
+    job = dice(UNSAVED, gate=gate)
+    wait_until(lambda: f"\n{gate - 1} " in job.stdout, "lines")
+    disks = [job.directory / f"m{number}" for number in range(6)]
+    wait_until(lambda: min(map(last_line_on, disks)) >= gate, "the mark")
+    job.kill()
+    return job
+
+
+def test_the_mark_outlasts_the_disk_of_the_root(dice):
+    first = cut_at(dice, 9)
+    shutil.rmtree(first.directory / "m0")
+    second = dice(UNSAVED).finish()
+    assert second.status == 0 and REPLACES not in second.stderr
+    assert second.stdout.startswith("8 gave")
+    check_one_story(first.stdout, second.stdout)
+
+
+def test_a_resume_says_so_if_all_holders_of_the_values_were_restored(dice, tmp_path):
+    folder = cut_at(dice, 3).directory
+    holders = [log.parent.name for log in folder.glob("m*/.polder-causes")]
+    assert len(holders) == 3
+    copy_over(folder, tmp_path / "backup")
+    cut_at(dice, 9)
+    for name in holders:
+        shutil.rmtree(folder / name)
+        (tmp_path / "backup" / name).rename(folder / name)
+    last = dice(UNSAVED).finish()
+    assert last.status == 0 and REPLACES in last.stderr
+    check_one_story(last.stdout)
+
+
+def test_a_resume_says_once_that_a_backup_was_copied_over_later_runs(dice, tmp_path):
+    copy_over(cut_at(dice, 3).directory, tmp_path / "backup")
+    cut_at(dice, 6)
+    copy_over(tmp_path / "backup", cut_at(dice, 9).directory)
+    restored = cut_at(dice, 6)
+    assert REPLACES in restored.stderr
+    last = dice(UNSAVED).finish()
+    assert last.status == 0 and REPLACES not in last.stderr
+    check_one_story(restored.stdout, last.stdout)
+
+
+@pytest.mark.xfail(strict=True, reason="a log beside as late a record passes for a leftover")
+def test_a_resume_says_so_if_a_backup_was_copied_over_another_restored_one(dice, tmp_path):
+    folder = cut_at(dice, 3).directory
+    copy_over(folder, tmp_path / "older")
+    cut_at(dice, 6).directory.rename(tmp_path / "newer")
+    copy_over(tmp_path / "older", folder)
+    cut_at(dice, 9)
+    copy_over(tmp_path / "newer", folder)
+    assert REPLACES in cut_at(dice, 12).stderr
 
 
 def test_lines_wait_for_the_disks_and_steps_do_not(dice, tmp_path):

@@ -631,6 +631,20 @@ TEST_F(OneMachine, RecordsAStopAsSoonAsItHearsOfIt) {
   }
 }
 
+TEST_F(OneMachine, RecordsTheMarkAsAVoterUnlessLinesAreOnlyOnTheDiskOfTheRoot) {
+  for (const auto& [voter, has_kept] : {std::pair{3, false}, {3, true}, {4, false}}) {
+    join(3);
+    JobDecisions decisions{.voters = {{2, 0, 1}, {machine(voter).id}}};
+    hear(0, Bulletin{{}, decisions});
+    take(input::RecordWritten{did<effect::WriteRecord>().value().record});
+    decisions.printed = decisions.last_line = Round{5};
+    decisions.has_kept_lines = has_kept;
+    hear(0, Bulletin{{}, decisions});
+    const auto write = did<effect::WriteRecord>();
+    EXPECT_EQ(write && write->record.last_line == Round{5}, voter == 3 && !has_kept);
+  }
+}
+
 TEST_F(OneMachine, StaysForThePlanIfItIsDrainedAfterOfferingASave) {
   for (const bool has_files : {false, true}) {
     machine_.emplace(Settings{.shape = Shape::parse("2x3"), .machines = 6},

@@ -115,7 +115,7 @@ void ProgramOutput::await_receipts() {
       fail({static_cast<int>(receipt.error), std::generic_category()});
     } else if (receipt.is_silent()) {
       if (const std::error_code error = keep_unconfirmed()) return fail(error);
-      while (!unconfirmed_.empty()) confirm();
+      while (!unconfirmed_.empty()) confirm({.is_only_kept = folders_.archive.empty()});
     } else {
       std::this_thread::sleep_for(kReceiptLookGap);
     }
@@ -138,12 +138,12 @@ std::error_code ProgramOutput::keep_unconfirmed() {
   return receipts_.value().keep(unconfirmed_.back().end);
 }
 
-void ProgramOutput::confirm() {
+void ProgramOutput::confirm(input::Printed answer) {
   last_printed_ = unconfirmed_.front().round;
   unconfirmed_.pop_front();
-  asio::post(loop_, [this] {
+  asio::post(loop_, [this, answer] {
     --unanswered_;
-    on_input_(input::Printed{});
+    on_input_(answer);
   });
 }
 

@@ -51,7 +51,7 @@ class ProgramOutput {
   void confirm_written();
   void await_receipts();
   std::error_code keep_unconfirmed();
-  void confirm();
+  void confirm(input::Printed answer = {});
   void fail(std::error_code error);
 
   asio::io_context& loop_;

@@ -22,6 +22,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   observes = observes || other.observes;
   needs_causes = needs_causes || other.needs_causes;
   last_line = std::max(last_line, other.last_line);
+  has_kept_lines = has_kept_lines || other.has_kept_lines;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
   is_origin_placed = is_origin_placed || other.is_origin_placed;

@@ -25,6 +25,7 @@ struct JobDecisions {
   Round printed{};
   std::uint64_t printed_bytes = 0;  // of those rounds, in this run
   Round last_line{};                // the last of them that had lines
+  bool has_kept_lines = false;      // some were only kept, as in input::Printed
   bool stopping = false;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
@@ -65,7 +66,7 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                needs_causes, last_line, printed_bytes, followed, heirs)
+                needs_causes, last_line, printed_bytes, has_kept_lines, followed, heirs)
 };
 
 // The slowest and the fastest of some workers.

@@ -29,7 +29,7 @@ Three pure functions decide: `precedes` (`src/agent/results/place.cpp`), `Histor
 | the question that the preloaded library already asks for the inputs' sake | It comes *before* the call. A listing in between finds the old file, or none, and a failed `open` claims another's file. It has no position. |
 | the position that the agent knows | A worker may be a round behind what its agent has delivered, and one round is the whole difference. |
 | inotify | It hears static programs too, but not who wrote, nor when in the program, nor anything on NFS. |
-| **a notice after the call, into a pipe, with a page that the worker moves on at each boundary** | Chosen. Nothing is answered, so no step waits. Children find the page by its path. |
+| **a notice after the call, into a pipe, with a page that the worker moves on at each boundary** | Chosen. A notice is not answered. Children find the page by its path. |
 
 These were weighed by reading the code, and only the last was built.
 
@@ -64,6 +64,32 @@ The plan was one closing listing, which names the files that no manifest claims 
 So each update lists the folder, which it must do anyway for files that stay open. What changes unheard while the job is there, and no other job
 claims, gets an entry with no position. It is ordered by run and view alone, and otherwise races, so no order is ever guessed. The cost: a file that
 a person puts there during the run is collected, as it was before.
+
+### Seals: which bytes a notice explains
+
+Host a wrote a name, then b, then a static tool on a. The tool's bytes looked like a file that had stayed open, kept a's first position, and lost to b's with
+status 0. Release 0.3.0 got that right by its stamps. All three writes can fall before the first update, so comparing with the last entry's digest is not enough.
+
+| option | verdict |
+|---|---|
+| a stamp at `close` | A shell closes the descriptor of `> file` before the write, and many programs never close. |
+| a notice when a tool starts that cannot be heard | It misses a tool that is already running, and casts doubt on every file. |
+| the worker reads its files at the boundary | Closing a file drops the process's POSIX locks on it, which SQLite needs. It also does not know its children's files. |
+| **the worker waits at the boundary while its agent seals what was heard** | Chosen. A worker that has written nothing only reads one word of its page. |
+
+Only the last was built. A seal is a digest of the inode, size and time of change, and of the first 64 KiB if the stamp is so fresh that a second write could get the same one.
+Bytes that no seal explains get an open-ended place: the notice's position is only their lower bound. Dropping the position altogether would make every log that stays open
+race with versions from before its opening.
+
+An update may see a change before its notice, so an entry can be open-ended for a moment. Its correction must then remove it even if a third version beats the correction,
+and the file that was put aside must get its name back. `History::add` did neither, which could already give a false race for a name's first write.
+If a crash swallows the notice, no correction comes. A name's history therefore keeps each pod's latest view that has written it, and passes over open-ended versions of earlier ones.
+
+### Books that a program does not see
+
+`os.remove` on each listed name failed on the books' folder, and `shutil.rmtree` failed if an update came in between. Books beside the folder would need a writable parent
+that is shared by the same hosts, and would not share the results' fate. So the preloaded library hides them: listings leave them out, and a folder that holds nothing else
+can be removed, replaced or made.
 
 ### Who owes
 
@@ -113,6 +139,10 @@ The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agen
 - If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
 - Nothing was run on NFS, or on more than six hosts.
-- A tool that is not heard may overwrite a file that a worker wrote on the same host. That looks like a file that stayed open, so it keeps the worker's position,
-  and loses, with status 0, to what another host wrote in between. Only `publish` helps.
-- `shutil.rmtree` of the folder fails if an update of the manifest comes in between, and removing each listed name as a file fails on the manifests' folder.
+- Files in the launcher's own folder are not sealed, since a change there cannot be told from a user's edit. A tool that overwrites a worker's file there
+  still loses to another host's older version (a strict expected failure). Nor is a folder sealed that is renamed behind a link out of the collected one.
+- An open-ended version has no upper bound. So a file that is closed a superstep after its opening races with another host's much later version.
+- A resumed program that removes the launcher's own folder removes the stays of earlier runs, and ends with status 1 (a strict expected failure).
+- An agent makes the collected folder again if it is gone. `rm -r results; mv new results` can then move `new` into it, and a `mkdir` fails if it comes
+  between the agent's making of the folder and of the books.
+- What seals cost a program that writes many files in each superstep has not been measured.

@@ -144,6 +144,22 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
   EXPECT_EQ(collect(), 0);
 }
 
+TEST_F(CollectTest, ARivalThatTurnsOutToBeEarlierGivesTheNameBack) {
+  const auto host = std::exchange(order_.collect, top_ / "other");
+  write(top_ / "other/file", "last");
+  hear(top_ / "other/file", 3);
+  collect();
+
+  order_.collect = host;
+  write(there_ / "file", "its notice is late");
+  collect(false);
+  ASSERT_EQ(read_file(here_ / "file"), "its notice is late");
+  hear(there_ / "file", 2);
+  collect();
+  EXPECT_EQ(read_file(here_ / "file"), "last");
+  EXPECT_THAT(collected(), ElementsAre("file"));
+}
+
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
   on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };

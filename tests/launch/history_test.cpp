@@ -52,6 +52,25 @@ TEST(PlaceTest, AWriteThatWasNotHeardIsOrderedOnlyByRunsAndViews) {
   EXPECT_TRUE(precedes(unheard, at(0, 1, 0, 1)));
 }
 
+TEST(HistoryTest, AnOpenEndedVersionRacesWithLaterOnesUntilItsNoticeComes) {
+  Version changed = version(1, at(1), 7);
+  changed.place.is_open_ended = true;
+  EXPECT_FALSE(copied({version(2, at(0), 8), changed}).has_race());
+  History history = copied({version(2, at(3), 8), changed});
+  EXPECT_TRUE(history.has_race());
+  history.add(version(1, at(2), 7, 2));
+  EXPECT_FALSE(history.has_race());
+  EXPECT_EQ(history.winner()->digest, Digest{8});
+}
+
+TEST(HistoryTest, AnOpenEndedVersionThatWasReplayedRacesWithNothing) {
+  Version crashed = version(1, at(1), 7);
+  crashed.place.is_open_ended = true;
+  const History history = copied({version(2, at(2, 0, 0, 1), 7), version(3, at(3, 1), 8), crashed});
+  EXPECT_FALSE(history.has_race());
+  EXPECT_EQ(history.winner()->digest, Digest{8});
+}
+
 TEST(HistoryTest, TheLatestVersionWinsInWhateverOrderTheyArriveAndRepeat) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 500; ++trial) {

@@ -138,6 +138,78 @@ def test_publish_orders_the_files_of_a_tool_that_is_not_heard(lab, launch):
     assert names_in(lab.work / "results") == ["table"]
 
 
+def assert_a_race_of(lab, result, versions):
+    assert result.status == 1 and "different bytes to results/table with" in result.stderr
+    assert {path.read_text() for path in (lab.work / "results").glob("*table")} == versions
+
+
+TOOL_OVER_WORKER = """
+        for step in job.supersteps(5):
+            wait_for({{0: "start", 2: "tool", 4: "finish"}}.get(step.number, ""))
+            if (host, step.number) == ("a", 0):
+                write("first")
+            if (host, step.number) == ("b", 1):
+                write("second")
+            if (host, step.number) == ("a", 2):
+                write_unheard({!r})
+                write("", SHARED + "/done")
+"""
+
+
+def open_gates(lab, *names):
+    for name in names:
+        (lab.shared / name).touch()
+
+
+@pytest.mark.parametrize("text, is_late", [("third", False), ("third", True), ("first", True)])
+def test_a_tools_file_does_not_keep_the_position_of_a_workers(lab, launch, text, is_late):
+    open_gates(lab, "start", "finish")
+    job = launch(TOOL_OVER_WORKER.format(text))
+    table = lab.work / "results/table"
+    wait_until(lambda: not is_late or table.exists() and table.read_text() == "second", "a copy")
+    open_gates(lab, "tool")
+    assert_a_race_of(lab, job.finish(), {"second", text})
+
+
+@pytest.mark.xfail(strict=True, reason="files in the launcher's own folder are not sealed")
+def test_nor_does_it_on_a_host_that_shares_the_launchers_folder(lab, launch):
+    share_results(lab, lab.work, lab.disk("a"))
+    job = launch(TOOL_OVER_WORKER.format("third"))
+    job.wait_for(lambda now: now["state"] == "running")
+    signal_relay(lab, "b", "STOP")
+    open_gates(lab, "start", "tool")
+    wait_until((lab.shared / "done").exists, "the tool")
+    signal_relay(lab, "b", "CONT")
+    open_gates(lab, "finish")
+    assert job.finish().status == 1 or (lab.work / "results/table").read_text() == "third"
+
+
+def test_a_file_that_stays_open_replaces_what_was_written_before_its_opening(lab, launch):
+    body = """
+        for step in job.supersteps(4):
+            if (host, step.number) == ("a", 0):
+                write("early")
+            if (host, step.number) == ("b", 1):
+                _log = open("results/table", "w")
+            if host == "b" and step.number > 0:
+                print(step.number, end="", file=_log, flush=True)
+    """
+    finish(launch(body))
+    assert (lab.work / "results/table").read_text() == "123"
+    assert names_in(lab.work / "results") == ["table"]
+
+
+def test_hosts_may_take_turns_at_one_name_in_every_superstep(lab, launch):
+    body = """
+        for step in job.supersteps(600):
+            if step.number % 3 == job.rank:
+                write(str(step.number))
+    """
+    finish(launch(body, more=["--save-every", "job=10"]))
+    assert (lab.work / "results/table").read_text() == "599"
+    assert names_in(lab.work / "results") == ["table"]
+
+
 def test_an_earlier_jobs_file_gives_way_although_its_stamp_is_later(lab, launch):
     body = """
         for step in job.once():
@@ -195,6 +267,59 @@ def test_a_program_may_empty_the_folder_with_its_manifest(lab, launch):
     (lab.shared / "empty").touch()
     finish(job)
     assert (lab.work / "results/table").read_text() == "late"
+
+
+WAYS_TO_EMPTY = {
+    "each name": "[os.remove('results/' + name) for name in os.listdir('results')]",
+    "rmtree": "shutil.rmtree('results'); os.mkdir('results')",
+    "rmdir": "os.remove('results/early-' + host); os.rmdir('results'); os.mkdir('results')",
+    "rename": "os.remove('results/early-' + host); os.mkdir('new'); os.rename('new', 'results')",
+}
+
+
+@pytest.mark.parametrize("way", WAYS_TO_EMPTY)
+def test_a_program_that_empties_the_folder_does_not_see_the_books(lab, launch, way):
+    body = f"""
+        import shutil
+        for step in job.supersteps(3):
+            if step.number == 1:
+                write("early", "early-" + host)
+                wait_for("empty")
+                assert os.listdir("results") == ["early-" + host]
+                {WAYS_TO_EMPTY[way]}
+            if step.number == 2:
+                write("late", "late-" + host)
+    """
+    job = launch(body)
+    wait_until(lambda: len(list(lab.work.glob("results/early-*"))) == 3, "a round")
+    open_gates(lab, "empty")
+    finish(job)
+    files = {
+        name: (lab.work / "results" / name).read_text() for name in names_in(lab.work / "results")
+    }
+    assert files == {f"{when}-{host}": when for when in ("early", "late") for host in "abc"}
+
+
+@pytest.mark.xfail(strict=True, reason="the stays of the first run go with the launcher's folder")
+def test_a_resumed_program_may_remove_the_launchers_own_folder(lab, launch):
+    body = """
+        import shutil
+        for step in job.supersteps(100000):
+            if step.observe(lambda: os.path.exists(SHARED + "/empty")):
+                break
+            time.sleep(0.05)
+        for step in job.once():
+            shutil.rmtree(folder := os.path.realpath("results"))
+            os.mkdir(folder)
+            write(host, host)
+    """
+    share_results(lab, lab.work, lab.disk("a"))
+    job = launch(body)
+    job.wait_for_superstep(2)
+    os.killpg(job.launcher.pid, signal.SIGINT)
+    assert job.finish().status == 75
+    open_gates(lab, "empty")
+    finish(launch(body))
 
 
 def test_hosts_that_share_a_folder_among_themselves_fill_one_file_together(lab, launch):

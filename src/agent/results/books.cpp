@@ -7,6 +7,7 @@
 
 #include "os/descriptor.hpp"
 #include "os/files/line_sink.hpp"
+#include "os/ipc/write_notice.hpp"
 
 namespace polder::results {
 namespace {
@@ -19,7 +20,7 @@ constexpr std::chrono::days kTimeKept{30};
 }  // namespace
 
 fs::path books_in(const fs::path& collected) {
-  return collected / fmt::format(".polder-results-{}", ::geteuid());
+  return collected / fmt::format("{}{}", write_notice::kBooksPrefix, ::geteuid());
 }
 
 std::string hex_name(std::uint64_t id) { return fmt::format("{:016x}", id); }

@@ -24,7 +24,8 @@ struct Entry {
   State state = State::kHeld;
   FileStamp stamp;
   bool may_change_unstamped = false;
-  POLDER_FIELDS(serial, place, digest, rights, state, stamp, may_change_unstamped)
+  bool is_sealed = false;  // so its place explains no further change
+  POLDER_FIELDS(serial, place, digest, rights, state, stamp, may_change_unstamped, is_sealed)
 };
 
 // What a folder holds before a launch starts its workers.

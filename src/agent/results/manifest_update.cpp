@@ -50,6 +50,7 @@ void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
     const bool is_there = found != baseline->files.end() &&
                           (found->second.may_have_same_bytes(entry.stamp) ||
                            digest_of_start(folder_ / name, found->second.size) == entry.digest);
+    if (is_there && !found->second.may_have_same_bytes(entry.stamp)) entry.stamp = found->second;
     if (is_there) baseline->files.erase(found);
     const State state = is_there ? State::kHeld : State::kLost;
     if (entry.state != state) change_state(entry, state);
@@ -106,6 +107,36 @@ void ManifestUpdate::note_unreadable(const std::string& name, const std::string&
   if (!is_closed_input && !manifest_.foreign.unreadable.contains(name)) unreadable_[name] = why;
 }
 
+// A place holds for what its writer left there. What has changed since, by a tool that is not heard
+// or through a file that stayed open, was written at some later place.
+void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* old,
+                           const Notice* notice) const {
+  const bool is_as_entered =
+      old && old->digest == entry.digest && file.stamp.may_have_same_bytes(old->stamp);
+  // Batches may come late. After old disks were put back, the present run's id is not the highest.
+  const bool is_late =
+      notice && old && precedes(notice->place, old->place) && old->place.run <= manifest_.run;
+  bool is_explained = true;
+  if (notice && !is_late) {
+    // Several workers may have written it at one place, and the last one's seal may have come
+    // first.
+    const bool was_explained = is_as_entered && old->is_sealed && !old->place.is_open_ended &&
+                               !precedes(old->place, notice->place);
+    entry.place = notice->place;
+    entry.is_sealed = was_explained || !notice->seals.empty();
+    is_explained = was_explained || !entry.is_sealed || is_sealed_by(file, notice->seals);
+  } else if (old && (is_as_entered || is_late || old->place.run == manifest_.run)) {
+    entry.place = old->place;
+    entry.is_sealed = old->is_sealed;
+    is_explained = is_as_entered || !(old->is_sealed || old->place.is_open_ended);
+  }
+  if (is_explained) return;
+  entry.place.is_open_ended = true;
+  const bool is_in_same_view =
+      unheard_.views.empty() || std::ranges::includes(unheard_.views, entry.place.views);
+  if (entry.place.run == manifest_.run && !is_in_same_view) entry.place = unheard_;
+}
+
 void ManifestUpdate::enter(const ListedFile& file) {
   const auto found = manifest_.entries.find(file.name);
   const bool is_held = found != manifest_.entries.end() && found->second.state == State::kHeld;
@@ -141,17 +172,11 @@ void ManifestUpdate::enter(const ListedFile& file) {
     entry.may_change_unstamped = true;  // it is being written, and is digested as it is sent
   }
 
-  // A file that stays open keeps the place at which it was opened.
+  place(entry, file, old, notice);
   const bool is_same = old && old->digest == entry.digest;
-  const bool may_be_open = old && old->place.run == manifest_.run && !old->place.steps.empty();
-  if (may_be_open || is_same) entry.place = old->place;
-  // Batches may come late. After old disks were put back, the present run's id is not the highest.
-  const bool is_late =
-      notice && old && precedes(notice->place, old->place) && old->place.run <= manifest_.run;
-  if (notice) entry.place = is_late ? old->place : notice->place;
   if (is_same && old->place == entry.place && old->rights == entry.rights) {
     entry.serial = old->serial;
-    if (entry.stamp.is_untouched_since(old->stamp) &&
+    if (entry.stamp.is_untouched_since(old->stamp) && entry.is_sealed == old->is_sealed &&
         entry.may_change_unstamped == old->may_change_unstamped) {
       return;
     }
@@ -161,7 +186,7 @@ void ManifestUpdate::enter(const ListedFile& file) {
 }
 
 void ManifestUpdate::enter_stays() {
-  unheard_.run = manifest_.run;
+  unheard_ = {.run = manifest_.run, .is_open_ended = true};
   const auto note_view = [&](const Stay& stay) {
     if (stay.run != manifest_.run) return;
     ViewNumber& view = unheard_.views[stay.pod];

@@ -24,6 +24,7 @@ class ManifestUpdate {
 
  private:
   void enter(const ListedFile& file);
+  void place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
   void enter_stays();
   void note_unreadable(const std::string& name, const std::string& why);
   void change_state(Entry& entry, Entry::State state);

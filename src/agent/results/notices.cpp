@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <random>
+#include <utility>
 
 #include "agent/results/books.hpp"
 
@@ -12,7 +13,9 @@ namespace fs = std::filesystem;
 
 void Batch::add(const std::string& path, const Notice& notice) {
   Notice& known = notices.try_emplace(path, notice).first->second;
-  if (!precedes(notice.place, known.place)) known = notice;
+  if (precedes(notice.place, known.place)) return;
+  Notice earlier = std::exchange(known, notice);
+  if (!precedes(earlier.place, notice.place)) known.seals.merge(earlier.seals);
 }
 
 void Batch::add(const Stay& stay) {

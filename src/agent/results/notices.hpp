@@ -4,6 +4,7 @@
 #pragma once
 
 #include "agent/results/place.hpp"
+#include "agent/results/seal.hpp"
 #include "agent/results/stay.hpp"
 #include "os/files/folder_listing.hpp"
 
@@ -12,7 +13,8 @@ namespace polder::results {
 struct Notice {
   Place place;
   std::optional<FileStamp> left;  // as the job left the file, if no manifest was kept then
-  POLDER_FIELDS(place, left)
+  Seals seals;                    // none while its writer is still at that place
+  POLDER_FIELDS(place, left, seals)
 };
 
 struct Batch {

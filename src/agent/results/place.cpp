@@ -11,6 +11,7 @@ bool precedes(const Place& earlier, const Place& later) {
     const auto other = later.views.find(pod);
     if (other != later.views.end() && other->second != view) return view < other->second;
   }
+  if (earlier.is_open_ended) return false;
   const auto [one, other] = std::ranges::mismatch(earlier.steps, later.steps);
   if (one == earlier.steps.end() || other == later.steps.end()) return false;
   const bool are_in_one_group = (one - earlier.steps.begin()) % 2 == 0;

@@ -15,9 +15,10 @@ struct Place {
   // From the job inward: the boundaries that it had passed, then the writer's group at the next
   // level, the boundaries that this had passed, and so on. Empty if the write was not heard.
   std::vector<std::uint64_t> steps;
+  bool is_open_ended = false;  // it was written there or at any later position
 
   bool operator==(const Place&) const = default;
-  POLDER_FIELDS(run, views, steps)
+  POLDER_FIELDS(run, views, steps, is_open_ended)
 };
 
 // Whether a file from `later` replaces one from `earlier`. If neither precedes the other, the

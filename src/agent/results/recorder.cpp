@@ -27,8 +27,8 @@ Recorder::Recorder(asio::io_context& loop, const fs::path& directory, Instructio
       on_input_(std::move(on_input)),
       requests_(directory),
       receipts_(directory),
-      listener_(shape, self,
-                instructions_.mode == Mode::kShared ? instructions_.site.folder : "/") {}
+      listener_(shape, self, instructions_.mode == Mode::kShared ? instructions_.site.folder : "/",
+                instructions_.mode == Mode::kCopied ? instructions_.site.folder : "") {}
 
 Recorder::~Recorder() {
   (std::scoped_lock(mutex_), is_ending_ = true);

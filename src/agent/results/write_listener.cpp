@@ -26,9 +26,11 @@ std::string path_of(const Descriptor& own) {
 
 }  // namespace
 
-WriteListener::WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder)
+WriteListener::WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder,
+                             std::filesystem::path sealed)
     : shape_(std::move(shape)),
       folder_(std::filesystem::weakly_canonical(folder)),
+      sealed_(std::move(sealed)),
       stay_{.machine = self.id, .host = self.domain} {
   checked(::fcntl(pipe_.reading.get(), F_SETFL, O_NONBLOCK), "cannot listen to workers");
   ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
@@ -44,7 +46,7 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status&
   stay_.run = status.run;
   stay_.pod = pod;
 
-  Page page{.start = static_cast<std::uint32_t>(starts_.size())};
+  Page page{.start = static_cast<std::uint32_t>(starts_.size()), .wants_seals = !sealed_.empty()};
   page.show(*own.start);
   page.is_way_back = page.ordinal > 0;
   auto span = std::ranges::find_if(stay_.spans, [&](const Span& earlier) {
@@ -98,6 +100,23 @@ Place WriteListener::place_of(const Page& page) const {
   return place;
 }
 
+// Null if it has been replaced.
+WriteListener::Worker* WriteListener::worker_of(std::size_t start) {
+  const auto found = workers_.find(starts_[start].rank);
+  return found != workers_.end() && found->second.start == start ? &found->second : nullptr;
+}
+
+void WriteListener::hear(const Page& page, const std::string& path) {
+  Worker* const worker = worker_of(page.start);
+  if (path.empty()) {
+    if (worker) worker->awaited_seal = page.seals_asked;
+  } else if (lies_in(path, folder_)) {
+    const Notice notice{place_of(page)};
+    heard_.add(path, notice);
+    if (worker && page.wants_seals) worker->unsealed.add(path, notice);
+  }
+}
+
 void WriteListener::read_pipe() {
   std::array<char, 1 << 16> buffer;
   for (ssize_t size = 0; (size = ::read(pipe_.reading.get(), buffer.data(), buffer.size())) > 0;) {
@@ -109,18 +128,41 @@ void WriteListener::read_pipe() {
     std::memcpy(&header, rest.data(), sizeof header);
     if (rest.size() - sizeof header < header.path_bytes) break;
     const std::string path(rest.substr(sizeof header, header.path_bytes));
-    if (header.page.start < starts_.size() && lies_in(path, folder_))
-      heard_.add(path, {place_of(header.page)});
+    if (header.page.start < starts_.size()) hear(header.page, path);
     rest.remove_prefix(sizeof header + path.size());
   }
   unread_.erase(0, unread_.size() - rest.size());
 }
 
+// False if none is waiting.
+bool WriteListener::seal_for_a_worker() {
+  std::unique_lock lock(mutex_);
+  const auto waiting = std::ranges::find_if(
+      workers_, [](const auto& one) { return one.second.awaited_seal.has_value(); });
+  if (waiting == workers_.end()) return false;
+  const std::size_t start = waiting->second.start;
+  const std::uint32_t number = std::exchange(waiting->second.awaited_seal, {}).value_or(0);
+  Batch batch = std::exchange(waiting->second.unsealed, {});
+  lock.unlock();
+
+  for (auto& [path, notice] : batch.notices) {
+    const bool is_folder = stamp_of(path).value_or(FileStamp()).is_folder();
+    if (!is_folder || lies_within(path, sealed_)) notice.seals = seal(path);
+  }
+
+  lock.lock();
+  heard_.add(batch);
+  if (const Worker* const worker = worker_of(start))
+    std::ignore = ::pwrite(worker->page.get(), &number, sizeof number, offsetof(Page, seals_made));
+  return true;
+}
+
 void WriteListener::listen(Duration patience) {
+  if (seal_for_a_worker()) return;
   pollfd readable{.fd = pipe_.reading.get(), .events = POLLIN};
   if (::poll(&readable, 1, static_cast<int>(patience / std::chrono::milliseconds(1))) <= 0) return;
-  const std::scoped_lock lock(mutex_);
-  read_pipe();
+  (std::scoped_lock(mutex_), read_pipe());
+  seal_for_a_worker();
 }
 
 // The positions first: each write before them is in the pipe by then.

@@ -1,5 +1,5 @@
 // The agent's end of os/ipc/write_notice.hpp: hears which files its workers write, and follows how
-// far each has come. Any thread may call it, and no call waits for a disk.
+// far each has come. Any thread may call it, and only `listen` waits for a disk.
 #pragma once
 
 #include <mutex>
@@ -14,8 +14,10 @@ namespace polder::results {
 
 class WriteListener {
  public:
-  // It passes over what is written outside `folder`.
-  WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder);
+  // It passes over what is written outside `folder`. It seals files if `sealed`, the collected
+  // folder, is given.
+  WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder,
+                std::filesystem::path sealed);
 
   // For a worker that is about to start. Returns the variables that it needs.
   std::map<std::string, std::string> admit(Rank rank, const Status& status);
@@ -25,7 +27,7 @@ class WriteListener {
   // All workers have been stopped. `ends_run` if no machine takes their ranks in this run.
   void close(bool ends_run);
 
-  // Reads the pipe, after waiting so long for it.
+  // Reads the pipe, after waiting so long for it, and answers the workers that wait for seals.
   void listen(Duration patience);
 
   // What has been heard since the last call, and the stay up to that moment.
@@ -41,14 +43,20 @@ class WriteListener {
   struct Worker {
     Descriptor page;
     std::size_t start = 0;
+    Batch unsealed;
+    std::optional<std::uint32_t> awaited_seal;
   };
 
   void follow_workers();
   void read_pipe();
+  void hear(const write_notice::Page& page, const std::string& path);
+  Worker* worker_of(std::size_t start);
+  bool seal_for_a_worker();
   Place place_of(const write_notice::Page& page) const;
 
   const Shape shape_;
   const std::filesystem::path folder_;
+  const std::filesystem::path sealed_;
   const Pipe pipe_ = make_pipe();
 
   mutable std::mutex mutex_;  // for the rest

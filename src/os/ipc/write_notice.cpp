@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -12,6 +14,9 @@
 
 namespace polder::write_notice {
 namespace {
+
+constexpr useconds_t kFirstLookGap = 20;
+constexpr useconds_t kLongestLookGap = 10'000;
 
 struct Message {
   Header header;
@@ -33,20 +38,28 @@ bool read_path(int file, Message& message) {
   return length > 0 && message.header.path_bytes < message.path.size() && message.path[0] == '/';
 }
 
-bool read_page(Page& page) {
-  const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDONLY);
-  if (file < 0) return false;
-  const bool is_whole = ::pread(file, &page, sizeof page, 0) == sizeof page;
-  ::close(file);
-  return is_whole;
-}
-
 // As a reader too, so that the end of the agent raises no SIGPIPE.
-void send(const Message& message) {
+bool send(const Message& message) {
   const int pipe = open_unheard(AT_FDCWD, std::getenv(kPipeVariable), O_RDWR);
-  if (pipe < 0) return;
+  if (pipe < 0) return false;
   TEMP_FAILURE_RETRY(::write(pipe, &message, sizeof(Header) + message.header.path_bytes));
   ::close(pipe);
+  return true;
+}
+
+void send_with_page(Message& message) {
+  const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDWR);
+  if (file < 0) return;
+  Page& page = message.header.page;
+  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message) && page.wants_seals) {
+    ::syscall(SYS_pwrite64, file, &page.wants_seals, sizeof page.has_written,
+              offsetof(Page, has_written));
+  }
+  ::close(file);
+}
+
+bool has_listener() {
+  return ::syscall(SYS_faccessat, AT_FDCWD, std::getenv(kPipeVariable), F_OK) == 0;
 }
 
 }  // namespace
@@ -55,7 +68,7 @@ void tell_of_open_file(int file) {
   if (std::getenv(kPipeVariable) == nullptr) return;
   const int error = errno;
   Message message;
-  if (read_path(file, message) && read_page(message.header.page)) send(message);
+  if (read_path(file, message)) send_with_page(message);
   errno = error;
 }
 
@@ -75,6 +88,18 @@ void map_own_page() {
   void* const page = ::mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   ::close(file);
   if (page != MAP_FAILED) own_page = static_cast<Page*>(page);
+}
+
+void await_seal() {
+  if (own_page == nullptr || std::atomic_ref(own_page->has_written).load() == 0) return;
+  std::atomic_ref(own_page->has_written).store(0);
+  const std::uint32_t asked = ++own_page->seals_asked;
+  if (!send({.header = {*own_page}})) return;
+  for (useconds_t gap = kFirstLookGap;
+       std::atomic_ref(own_page->seals_made).load() != asked && has_listener();
+       gap = std::min(gap * 5 / 4, kLongestLookGap)) {
+    ::usleep(gap);
+  }
 }
 
 }  // namespace polder::write_notice

@@ -1,6 +1,6 @@
 // How any process under a worker tells its agent that it has written a file, and how far the
-// program had come then. Nothing is answered. The preloaded library uses this too, so it allocates
-// nothing and needs no C++ runtime.
+// program had come then. The preloaded library uses this too, so it allocates nothing and needs
+// no C++ runtime.
 #pragma once
 
 #include <array>
@@ -14,6 +14,9 @@ namespace polder::write_notice {
 inline constexpr const char* kPipeVariable = "POLDER_WRITES";
 inline constexpr const char* kPageVariable = "POLDER_POSITION";
 
+// Of the folder in which `--collect` keeps its books, and which no process under a worker sees.
+inline constexpr const char* kBooksPrefix = ".polder-results-";
+
 inline constexpr std::size_t kMostLevels = 32;
 
 // In memory that a worker shares with its agent and its children. The agent fills it for the save
@@ -23,6 +26,12 @@ struct Page {
   std::uint32_t is_way_back = 0;  // the worker is not back at its save yet
   std::uint64_t ordinal = 0;      // as in Position
   std::array<std::uint64_t, kMostLevels> boundaries{};  // that each level has passed
+
+  // See await_seal.
+  std::uint32_t wants_seals = 0;  // set by the agent
+  std::uint32_t has_written = 0;  // since the last seal
+  std::uint32_t seals_asked = 0;
+  std::uint32_t seals_made = 0;
 
   void show(const auto& position) {
     for (std::size_t level = 0; level < position.levels.size(); ++level) {
@@ -34,7 +43,7 @@ struct Page {
   }
 };
 
-// The path follows it, with no link in its folders.
+// The path follows it, with no link in its folders. With no path, it asks for a seal.
 struct Header {
   Page page;
   std::uint64_t path_bytes = 0;
@@ -51,5 +60,9 @@ void tell_of_name(int folder, const char* path);
 // For a worker that has an agent. From then on `own_page` is null only if nobody listens.
 void map_own_page();
 inline Page* own_page = nullptr;
+
+// Before a worker leaves its position: if it or a child has written there, waits until the agent
+// has noted what those files hold. See agent/results/seal.hpp.
+void await_seal();
 
 }  // namespace polder::write_notice

@@ -20,6 +20,7 @@
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
+#include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/open_copies.hpp"
 
@@ -217,7 +218,18 @@ DIR* fdopendir(int folder) {
 
 int scandir(const char* path, dirent*** names, int (*select)(const dirent*),
             int (*compare)(const dirent**, const dirent**)) {
-  return POLDER_NEXT(scandir)(Redirected(Act::kList, path).path(), names, select, compare);
+  const int count =
+      POLDER_NEXT(scandir)(Redirected(Act::kList, path).path(), names, select, compare);
+  int shown = 0;
+  for (int at = 0; at < count; ++at) {
+    dirent* const entry = (*names)[at];
+    if (is_books(entry->d_name)) {
+      std::free(entry);
+    } else {
+      (*names)[shown++] = entry;
+    }
+  }
+  return count < 0 ? count : shown;
 }
 
 int glob(const char* pattern, int flags, int (*on_error)(const char*, int),
@@ -313,7 +325,9 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
         ENOENT);
   polder::input_socket::ask(Act::kRemove, from_folder, from, others[0]);
   const Redirected file(Act::kWrite, folder, to, kLooksAtName);
-  const int result = POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+  const int result = despite_books(folder, file.path(), [&] {
+    return POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+  });
   return unless_done_before(file.tell_of_write(folder, result), ENOENT);
 }
 
@@ -326,17 +340,18 @@ int rename(const char* from, const char* to) noexcept {
 }
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
-  return unless_done_before(
-      POLDER_NEXT(unlinkat)(folder, Redirected(Act::kRemove, folder, path, kRemoves).path(), flags),
-      ENOENT);
+  const Redirected file(Act::kRemove, folder, path, kRemoves);
+  const auto call = [&] { return POLDER_NEXT(unlinkat)(folder, file.path(), flags); };
+  return unless_done_before(despite_books(folder, file.path(), call), ENOENT);
 }
 
 int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
 int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
 
 int remove(const char* path) noexcept {
-  return unless_done_before(POLDER_NEXT(remove)(Redirected(Act::kRemove, path, kRemoves).path()),
-                            ENOENT);
+  const Redirected file(Act::kRemove, path, kRemoves);
+  const auto call = [&] { return POLDER_NEXT(remove)(file.path()); };
+  return unless_done_before(despite_books(AT_FDCWD, file.path(), call), ENOENT);
 }
 
 int truncate(const char* path, off_t length) noexcept {
@@ -345,9 +360,11 @@ int truncate(const char* path, off_t length) noexcept {
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
-  return unless_done_before(
-      POLDER_NEXT(mkdirat)(folder, Redirected(Act::kMake, folder, path, kMakes).path(), mode),
-      EEXIST);
+  const Redirected made(Act::kMake, folder, path, kMakes);
+  const int result = POLDER_NEXT(mkdirat)(folder, made.path(), mode);
+  // The agent has made it again since the program removed it.
+  if (result != 0 && errno == EEXIST && holds_only_books(folder, made.path())) return 0;
+  return unless_done_before(result, EEXIST);
 }
 
 int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }

@@ -14,6 +14,7 @@ namespace {
 
 // Files that are written from now on bear this position.
 void show(const Position& position) {
+  write_notice::await_seal();
   if (write_notice::own_page != nullptr) write_notice::own_page->show(position);
 }
 
@@ -248,6 +249,7 @@ bool Boundaries::may_close(Level level) const {
 void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo cargo,
                       bool closed) {
   POLDER_ASSERT(!split(level));
+  write_notice::await_seal();  // before another worker of this host can get further
   const Traffic& traffic = catalog_.traffic(level);
   Allocator& allocator = agent_.allocator();
   control_.position[level].sent = control_.position[level].sent + 1;

@@ -19,20 +19,38 @@ bool is_replaced_by(const Version& old, const Version& next) {
                                          : old.serial <= next.serial;
 }
 
+void note_views(results::Place& newest, const results::Place& place) {
+  if (place.run > newest.run) newest = {.run = place.run};
+  if (place.run != newest.run || place.is_open_ended) return;
+  for (const auto& [pod, view] : place.views) newest.views[pod] = std::max(newest.views[pod], view);
+}
+
 }  // namespace
 
 std::vector<std::string> History::add(const Version& version) {
+  // A replay has written the name again, although another pod's version may have replaced that.
+  const results::Place& place = version.place;
+  if (place.is_open_ended && place.run == newest.run && precedes(place, newest)) return {};
+  note_views(newest, place);
+
   const auto makes_it_idle = [&](const Version& leader) {
     if (leader.folder != version.folder) return is_replaced_by(version, leader);
     return !is_replaced_by(leader, version) ||
            std::tie(leader.serial, leader.digest, leader.place) ==
                std::tie(version.serial, version.digest, version.place);
   };
+  std::vector<std::string> needless;
   if (const auto better = std::ranges::find_if(leaders, makes_it_idle); better != leaders.end()) {
     if (better->run != version.run) left_by.try_emplace(version.run, version.digest);
-    return {};
+    // Its notice may have been on its way when an earlier version of these bytes was entered.
+    std::erase_if(leaders, [&](const Version& leader) {
+      const bool is_settled = leader.place.is_open_ended && leader.run == version.run &&
+                              is_replaced_by(leader, version) && !makes_it_idle(leader);
+      if (is_settled && !leader.kept_as.empty()) needless.push_back(leader.kept_as);
+      return is_settled;
+    });
+    return needless;
   }
-  std::vector<std::string> needless;
   std::vector<Version> kept{version};
   for (Version& leader : leaders) {
     const bool is_replaced = is_replaced_by(leader, version);

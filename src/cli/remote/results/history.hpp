@@ -41,6 +41,7 @@ struct History {
   std::vector<std::uint64_t> earlier;  // the first halves of the digests that it had before
   bool has_displaced = false;          // the copy took the place of a file that no version explains
   std::map<std::uint64_t, Digest> left_by;  // each run whose last version another run has replaced
+  results::Place newest;  // the latest run that has written it, and each pod's latest view in that
 
   // Returns the files that were kept for versions that no longer race.
   std::vector<std::string> add(const Version& version);
@@ -56,7 +57,7 @@ struct History {
   bool wants(const Version& version, std::optional<Digest> file) const;
 
   bool operator==(const History&) const = default;
-  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced, left_by)
+  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced, left_by, newest)
 };
 
 }  // namespace polder::remote

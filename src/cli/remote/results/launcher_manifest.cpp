@@ -110,6 +110,15 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
   for (const std::string& kept : slot.history.add(discounted(version)))
     fs::remove(slot.path.parent_path() / kept, gone);
   const Version* const winner = slot.history.winner();
+  // It was put aside for a rival that has turned out to be earlier.
+  if (winner && !winner->kept_as.empty() && slot.history.judge(slot.file) == Finding::kStale) {
+    const std::string kept =
+        std::exchange(std::ranges::find(slot.history.leaders, *winner)->kept_as, {});
+    if (fs::exists(slot.path.parent_path() / kept)) {
+      rename_durably(slot.path.parent_path() / kept, slot.path);
+      slot.file = winner->digest;
+    }
+  }
   if (winner && slot.file == winner->digest && slot.history.copied != slot.file)
     slot.history.note_copy(*winner, std::nullopt);
 }

@@ -59,6 +59,29 @@ Scratch is the worst case, a superstep that does nothing but fill it. With a dig
 - **What cannot be restored fails the rollback, and not the save.** A calm job gets a warning and its result.
 - **Beyond 256 MiB, finished loops keep no large array.** Otherwise a solver with scratch, called from a plain `for`, would fill the memory, where it used to run.
 
+## Attributes with `_`
+
+At first they were left out, like variables with `_`. A tester then got wrong results with status 0 from `self._t += 1`, and from SciPy's `ode`, `Sobol` and frozen distributions.
+On an attribute, `_` means private far more often than it means cache. So they are saved. But 0.3.0 had promised that a cache or a scratch array of such a name is left alone,
+and two things that cannot be saved must therefore not fail a job.
+
+| case | options | choice |
+|---|---|---|
+| a value with no pickle | A placeholder fails a lazy `self._lu`. Keeping the earlier value leaves stale factors beside a restored `self._dt`. Dropping all of the object's private attributes loses `self._t` in silence. | It stays empty if it was empty, and is a placeholder otherwise. |
+| a large array, beyond 256 MiB | Failing breaks `self._scratch`. Leaving it out loses `self._depth`. Keeping only the last copy gives stale cells to the code between loops. | Left out with a warning, unless the loop changes other private attributes. |
+
+## Modules that a loop imports
+
+All of the program's modules are now roots of a survey, which settles one that a function has imported before the loop. For one that the loop imports, no survey shows where it began.
+Copying its variables would part them from the defaults and closures that hold the same objects, and would miss its classes. A hook in the import system could take that survey, but
+would have to wrap every loader. So the way back in imports it again, assigns its mere values, and compares a digest of every object in it. A difference fails the job by name.
+
+## Scratch of a function
+
+A solver with 8 MiB of local scratch, called 40 times from a plain `for`, passed the 256 MiB and could not resume. That its function has returned proves nothing, as the code after the loop
+runs again and may read the array. Three facts do: no path in the bytecode from the loop's end loads its variables, its count of references showed no other holder when the loop opened,
+and nothing else in the record leads to it. The variables get placeholders, so a read through the frame fails by name.
+
 ## Wrong guesses
 
 - A survey held the variables of a generator that wraps a loop, and so the loop's iterator. `break` then no longer dropped it. Surveys now leave out what wraps a loop.
@@ -69,7 +92,9 @@ Scratch is the worst case, a superstep that does nothing but fill it. With a dig
 
 ## What remains
 
-- Names with `_`, and what a library keeps in private or in compiled code, are lost in silence. That is the rule in the manual.
+- Variables with `_`, and what a library keeps in compiled code or in its globals, are lost in silence. That is the rule in the manual.
+- The two choices for attributes with `_` lose a value that was no cache, and fail a cache whose key is another attribute. `tests/languages/test_python_private.py` has these as expected failures.
+- In a module that a loop imports, one compiled object that is replaced by another of its type goes unnoticed.
 - A resting object that changes and changes back between two full surveys is not noticed. It matters only if that first happens after its loop's third run, and a save falls later in the same outer superstep.
 - A survey holds the objects that it has seen until the next. So a file that is dropped without `close()` within a superstep is flushed up to one superstep later.
 - In a save of 0.3.0, a finished loop is judged by the names in its body. What only a called function changed there goes unnoticed, as it did in that release.

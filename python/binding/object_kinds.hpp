@@ -4,6 +4,7 @@
 #include <pybind11/pybind11.h>
 
 #include <unordered_map>
+#include <utility>
 
 namespace polder::python {
 
@@ -48,6 +49,14 @@ class ObjectKinds {
   py::object call(const char* function, py::handle object) { return rules_.attr(function)(object); }
   const py::tuple& hidden_roots() const { return hidden_roots_; }
 
+  // The names of each, whether or not a variable leads to it.
+  const py::tuple& programs_modules() {
+    const Py_ssize_t imported = PyDict_Size(PyImport_GetModuleDict());
+    if (std::exchange(imported_, imported) != imported)
+      programs_modules_ = py::tuple(rules_.attr("programs_modules")().attr("values")());
+    return programs_modules_;
+  }
+
  private:
   struct Module {
     py::object held;
@@ -72,6 +81,8 @@ class ObjectKinds {
 
   py::module_ rules_ = py::module_::import("polder.objects");
   py::tuple hidden_roots_ = rules_.attr("HIDDEN_ROOTS");
+  py::tuple programs_modules_;
+  Py_ssize_t imported_ = 0;  // modules of any kind, when those were listed
   std::unordered_map<PyTypeObject*, Type> types_;
   std::unordered_map<PyObject*, Module> modules_;
   PyTypeObject* last_type_ = nullptr;

@@ -30,9 +30,20 @@ std::uint64_t digest_of_body(py::handle object) {
   return XXH3_64bits(object.ptr() + 1, Py_TYPE(object.ptr())->tp_basicsize - sizeof(PyObject));
 }
 
-bool is_public(PyObject* name) {
-  return PyUnicode_Check(name) && PyUnicode_GET_LENGTH(name) > 0 &&
-         PyUnicode_READ_CHAR(name, 0) != '_';
+// Which names of a dict a survey reads.
+enum class Names : std::uint8_t {
+  kAll,
+  kAttributes,  // all but those with `__` in front, which are the interpreter's
+  kVariables,   // all but those with `_` in front
+};
+
+bool is_among(Names names, PyObject* name) {
+  if (names == Names::kAll) return true;
+  if (!PyUnicode_Check(name)) return false;
+  const auto has_underscore = [&](Py_ssize_t at) {
+    return at < PyUnicode_GET_LENGTH(name) && PyUnicode_READ_CHAR(name, at) == '_';
+  };
+  return !has_underscore(0) || (names == Names::kAttributes && !has_underscore(1));
 }
 
 std::size_t first_slot(py::handle object, std::size_t slots) {
@@ -90,10 +101,14 @@ bool Parts::operator==(const Parts& other) const {
 
 // What a sampled object was asked for says more than its bytes, which count its uses too.
 bool Survey::Entry::is_like(const Entry& other) const {
-  if (!(items == other.items && attributes == other.attributes)) return false;
+  if (!(items == other.items && attributes == other.attributes && has_form_of(other))) return false;
   const bool has_told = kind == Kind::kSampled ||
                         (kind == Kind::kFile && std::ranges::count(items.all(), Py_None) == 0);
   return has_told || digest == other.digest;
+}
+
+bool Survey::Entry::has_form_of(const Entry& other) const {
+  return form.is(other.form) || (form && other.form && form.equal(other.form));
 }
 
 class Survey::Walker {
@@ -137,7 +152,8 @@ class Survey::Walker {
       Entry& entry = survey_.entries[done_];
       before_ = last_ != nullptr ? last_->find(entry.object) : nullptr;
       read(entry);
-      if (before_ != nullptr && entry.bytes > 0 && entry.digest == before_->digest)
+      if (before_ != nullptr && entry.bytes > 0 && entry.digest == before_->digest &&
+          entry.form.is(before_->form))
         entry.content = before_->content;
       const bool leads_to_names = entry.kind == Kind::kFunction || entry.kind == Kind::kClass ||
                                   entry.kind == Kind::kModule;
@@ -179,7 +195,7 @@ class Survey::Walker {
                           PyUnicode_CompareWithASCIIString(code.co_name, "__next__") == 0;
     const py::dict locals =
         may_wrap ? kinds_.call("wrappers_variables", frame) : frame.attr(kLocals);
-    if (!locals.is(names)) read_attributes(entry, locals);
+    if (!locals.is(names)) read_attributes(entry, locals, Names::kVariables);
     add(names, 0, Kind::kNames);
     follow(entry.attributes, 0);
   }
@@ -191,7 +207,7 @@ class Survey::Walker {
       case Kind::kOpaque:
         return;
       case Kind::kNames:
-        return read_attributes(entry, object);
+        return read_attributes(entry, object, Names::kVariables);
       case Kind::kModule:
         if (kinds_.is_programs(PyModule_GetDict(object)))
           set_items(entry, {PyModule_GetDict(object)});
@@ -231,7 +247,7 @@ class Survey::Walker {
       const auto size = static_cast<std::size_t>(PySequence_Fast_GET_SIZE(object));
       entry.items = parts({PySequence_Fast_ITEMS(object), size}, &Entry::items);
     } else if (PyDict_Check(object)) {
-      entry.items = parts(pairs_of(object, true), &Entry::items);
+      entry.items = parts(pairs_of(object, Names::kAll), &Entry::items);
     } else if (PyCell_Check(object)) {
       set_items(entry, {PyCell_GET(object)});
     }
@@ -242,16 +258,15 @@ class Survey::Walker {
     entry.items = parts({PySequence_Fast_ITEMS(answer.ptr()), answer.size()}, &Entry::items);
   }
 
-  void read_instance(Entry& entry, bool with_private = false) {
+  void read_instance(Entry& entry) {
     PyTypeObject* const type = Py_TYPE(entry.object.ptr());
 
     if (type->tp_dictoffset == 0) return;
-    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)),
-                    with_private);
+    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)));
   }
 
-  void read_attributes(Entry& entry, py::handle names, bool with_private = false) {
-    entry.attributes = parts(pairs_of(names, with_private), &Entry::attributes);
+  void read_attributes(Entry& entry, py::handle dict, Names names = Names::kAttributes) {
+    entry.attributes = parts(pairs_of(dict, names), &Entry::attributes);
   }
 
   void read_class(Entry& entry, PyTypeObject* type) {
@@ -268,7 +283,7 @@ class Survey::Walker {
     if (function.func_dict != nullptr) read_attributes(entry, function.func_dict);
   }
 
-  // A view leaves its cells to its base. The private attributes of a subclass hold such as a mask.
+  // A view leaves its cells to its base.
   void read_array(Entry& entry) {
     const auto array = py::reinterpret_borrow<py::array>(entry.object);
     const py::object base = array.base();
@@ -283,7 +298,20 @@ class Survey::Walker {
       entry.bytes = dense.nbytes();
       entry.digest = digest_of_cells(dense.data(), entry.bytes);
     }
-    read_instance(entry, true);
+    read_form(entry, array);
+    read_instance(entry);
+  }
+
+  void read_form(Entry& entry, const py::array& array) const {
+    const py::dtype dtype = array.dtype();
+    entry.form_digest = XXH3_64bits_withSeed(array.shape(), array.ndim() * sizeof(py::ssize_t),
+                                             reinterpret_cast<std::uintptr_t>(dtype.ptr()));
+    if (before_ != nullptr && before_->form && before_->form_digest == entry.form_digest) {
+      entry.form = before_->form;
+    } else {
+      const std::vector shape(array.shape(), array.shape() + array.ndim());
+      entry.form = py::make_tuple(py::tuple(py::cast(shape)), dtype);
+    }
   }
 
   // To compare with a copy is several times quicker. Any new number then does for other cells.
@@ -312,12 +340,12 @@ class Survey::Walker {
     entry.items = parts(pointers_, &Entry::items);
   }
 
-  const Pointers& pairs_of(py::handle dict, bool with_private) {
+  const Pointers& pairs_of(py::handle dict, Names names) {
     pointers_.clear();
     PyObject* key = nullptr;
     PyObject* value = nullptr;
     for (Py_ssize_t at = 0; PyDict_Next(dict.ptr(), &at, &key, &value) != 0;) {
-      if (with_private || is_public(key)) pointers_.insert(pointers_.end(), {key, value});
+      if (is_among(names, key)) pointers_.insert(pointers_.end(), {key, value});
     }
     return pointers_;
   }
@@ -345,6 +373,7 @@ Survey::Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Sur
     : full_(std::move(full)) {
   Walker walker(*this, kinds, last);
   walker.add_frames();
+  for (const py::handle names : kinds.programs_modules()) walker.add(names, 0, Kind::kNames);
   for (const py::handle root : kinds.hidden_roots()) walker.add(root, 0);
   walker.finish();
   for (const py::object& root : lively) walker.add(root, 0, full_->find_own(root)->kind);
@@ -377,6 +406,8 @@ void bind_survey(py::module_& module) {
       .def_property_readonly("kind", [](const Entry& self) { return static_cast<int>(self.kind); })
       .def_property_readonly(
           "content", [](const Entry& self) { return self.content ? self.content : py::none(); })
+      .def_property_readonly("form",
+                             [](const Entry& self) { return self.form ? self.form : py::none(); })
       .def("items", [](const Entry& self) { return kList(self.items); })
       .def("attributes", [](const Entry& self) { return kList(self.attributes); })
       .def("item",
@@ -393,6 +424,10 @@ void bind_survey(py::module_& module) {
       .def("has_content_of",
            [](const Entry& self, const Entry& other) { return self.digest == other.digest; });
   py::class_<Survey, std::shared_ptr<Survey>>(module, "Survey")
+      .def(py::init([] {
+        ObjectKinds kinds;
+        return std::make_shared<Survey>(kinds, nullptr);
+      }))
       .def_readonly("frames", &Survey::frames)
       .def("find", &Survey::find, py::return_value_policy::reference)
       .def("doubtful",

@@ -37,12 +37,15 @@ class Survey {
     Parts items;       // of a dict, each key and then its value
     Parts attributes;  // each name and then its value
     std::uint64_t digest = 0;
-    std::size_t bytes = 0;   // that `digest` covers
-    py::object content;      // a copy of those, if a save may need it
+    std::size_t bytes = 0;  // that `digest` covers
+    py::object content;     // a copy of those, if a save may need it
+    py::object form;        // an array's shape and dtype
+    std::uint64_t form_digest = 0;
     std::size_t finder = 0;  // the entry through which it was reached, counted from 1
     bool rests = false;      // so that a quick survey leaves it out
 
     bool is_like(const Entry& other) const;
+    bool has_form_of(const Entry& other) const;
   };
 
   // A quick one takes the resting entries of a `full` one on trust. It finds what `lively` objects

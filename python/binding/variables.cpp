@@ -95,7 +95,9 @@ void Variables::end_boundary(bool has_loop_ended) {
     if (loop.is_marked) mark(loop, surveyor_.take(care, baselines_));
   }
   if (!has_loop_ended) return;
-  const Record& record = records_[loop.record];
+  Record& record = records_[loop.record];
+  record.is_over = ending != core::Ending::kJump;
+  if (record.is_over) record.changes.reset();  // a save at this boundary has kept its scratch
   if (surveyor_.is_found_slow()) record.guard.attr("warn_of_slowness")(record.opened);
   packed_ = std::min(packed_, loop.record);
   open_.pop_back();
@@ -125,8 +127,8 @@ void Variables::mark(OpenLoop& loop, std::shared_ptr<Survey> survey, bool is_lat
 
 void Variables::encode(Record& record, bool is_short_of_room) {
   if (record.changes) return;
-  const py::object changes =
-      encode_(record.opened, record.mark, record.guard, record.is_mark_late, is_short_of_room);
+  const py::object changes = encode_(record.opened, record.mark, record.guard, record.is_mark_late,
+                                     record.is_over, is_short_of_room);
   record.changes = changes.cast<std::string>();
 }
 

@@ -40,6 +40,7 @@ class Variables {
     std::shared_ptr<Survey> mark;  // of the moment to which the way back in must get
     bool is_mark_late = false;     // it was taken after the start of the superstep that runs again
     bool is_unconfirmed = false;   // it lacks what an earlier release has run
+    bool is_over = false;          // the loop has ended, and none of its supersteps runs again
     std::optional<std::string> changes;  // from `opened` to `mark`
   };
 

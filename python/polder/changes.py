@@ -19,6 +19,7 @@ class Change(NamedTuple):
     deleted: list[Any]
     items: Optional[list[Any]] = None
     cells: Any = None
+    form: Any = None  # an array's shape and dtype
 
 
 class Lost:
@@ -60,6 +61,19 @@ def differences(paths: Paths, now: _core.Survey) -> Iterator[tuple[Path, _core.E
             yield path, old, new
 
 
+def names_in(change: Change, old: _core.Entry) -> list[Any]:
+    """Of the attributes and slots that it changes. None stands for any other part."""
+    names = [*change.assigned, *change.deleted]
+    if change.items is not None:
+        slots = zip(objects.slots_of(old.object.__class__), old.items(), change.items)
+        names += [name for name, was, now in slots if was is not now] or [None]
+    return names if change.cells is None and not change.form else [*names, None]
+
+
+def private_names_in(change: Change, old: _core.Entry) -> list[Any]:
+    return [name for name in names_in(change, old) if objects.is_private(old.object, name)]
+
+
 def change_between(old: _core.Entry, new: _core.Entry) -> Change:
     was, now = pairs_in(old.attributes()), pairs_in(new.attributes())
     items = None if old.has_items_of(new) else new.items()
@@ -72,4 +86,5 @@ def change_between(old: _core.Entry, new: _core.Entry) -> Change:
     if new.kind == objects.ARRAY and not old.has_content_of(new):
         cells = objects.cells_of(new.object) if new.content is None else new.content
     assigned = {key: value for key, value in now.items() if key not in was or was[key] is not value}
-    return Change(assigned, [key for key in was if key not in now], items, cells)
+    form = None if old.form == new.form else new.form
+    return Change(assigned, [key for key in was if key not in now], items, cells, form)

@@ -11,6 +11,7 @@ from typing import Any, Iterator, NoReturn, Optional
 
 from polder import _core, old_saves
 from polder.paths import Paths
+from polder.scratch import Scratch
 from polder.statement import ForStatement, code_of, doing, name_of_result, statement_at
 
 # As in polder/core.hpp.
@@ -23,7 +24,7 @@ _GATHERING_CALLS = set("sum fsum list tuple set dict sorted max min fromiter".sp
 
 _REMEDY = (
     "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
-    "step.number. If no result depends on a variable, start its name with `_`"
+    "step.number. If no result depends on it, keep it in a variable whose name starts with `_`"
 )
 
 
@@ -35,6 +36,7 @@ class LoopGuard:
 
     def __init__(self, worker: _core.Worker, maker: FrameType, count: int):
         self.worker = worker
+        self.scratch: Optional[Scratch] = None
         self._count = count
         self._maker: Optional[FrameType] = maker
         self._made_at = (maker.f_code, maker.f_lasti)
@@ -66,6 +68,7 @@ class LoopGuard:
         frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
         gathered = _gathered(frame)
         if self._is_direct and not gathered:
+            self.scratch = Scratch(frame, statement.spent_variables)
             return statement.may_jump
         within = self._counting_wrappers(statement) + gathered
         if lost := gathered if number is None else within if number > 0 else []:
@@ -79,11 +82,19 @@ class LoopGuard:
             text = f"this loop changes {what}, so a crash or a resume would fail the job. {_REMEDY}"
             warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
 
+    def warn_of_scratch(self, what: str) -> None:
+        if self.worker.rank() == 0:
+            text = (
+                f"saves have no more room for {what}, so a rollback loses what this loop does to "
+                "it. If a result depends on it, run this loop within a loop of supersteps"
+            )
+            warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
+
     def warn_of_slowness(self, survey: _core.Survey) -> None:
         text = (
             "most of the time goes to looking for changes in variables, such as "
-            f"{Paths(survey).largest()}. Start the name of scratch or of constant data with `_`, "
-            "or set an array's flags.writeable to False"
+            f"{Paths(survey).largest()}. Keep scratch and constant data in variables whose names "
+            "start with `_`, or set an array's flags.writeable to False"
         )
         warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
 

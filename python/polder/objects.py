@@ -69,7 +69,7 @@ def kind_of(cls: type) -> int:
         return ITERATOR
     if hasattr(cls, "__setitem__") and not home_of(cls):  # such as a DataFrame
         return PICKLED
-    return ASKED if _slots_of(cls) else PLAIN if cls.__dictoffset__ else OPAQUE
+    return ASKED if slots_of(cls) else PLAIN if cls.__dictoffset__ else OPAQUE
 
 
 def home_of(cls: type) -> Optional[dict[str, Any]]:
@@ -85,6 +85,26 @@ def is_programs(names: dict[str, Any]) -> bool:
     return package == "__main__" or (
         package not in _OUTSIDE and bool(file) and not any(part in str(file) for part in _LIBRARIES)
     )
+
+
+def programs_modules() -> dict[str, dict[str, Any]]:
+    """The names of each of the program's own that has been imported."""
+    return _programs_modules_among(len(sys.modules))
+
+
+@functools.lru_cache(maxsize=1)
+def _programs_modules_among(_count: int) -> dict[str, dict[str, Any]]:
+    modules = [each for each in [*sys.modules.values()] if issubclass(type(each), types.ModuleType)]
+    found = (object.__getattribute__(each, "__dict__") for each in modules)  # wakes no lazy one
+    return {names["__name__"]: names for names in found if is_programs(names)}
+
+
+def is_private(owner: object, name: object) -> bool:
+    """Whether it is an attribute with `_` that the program has named, and not a library."""
+    if not str(name).startswith("_"):
+        return False
+    cls = owner if isinstance(owner, type) else type(owner)
+    return cls in (types.FunctionType, types.SimpleNamespace) or bool(home_of(cls))
 
 
 def has_variables(names: dict[str, Any]) -> bool:
@@ -106,10 +126,9 @@ def _is_outside(cls: type) -> bool:
 
 
 @functools.cache
-def _slots_of(cls: Any) -> list[str]:
+def slots_of(cls: Any) -> list[str]:
     members = (item for base in cls.__mro__ if home_of(base) for item in vars(base).items())
-    slots = (name for name, member in members if isinstance(member, types.MemberDescriptorType))
-    return [name for name in slots if not name.startswith("_")]
+    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
 
 
 def parts_of(thing: Any) -> tuple[Any, ...]:
@@ -136,8 +155,8 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
         return tuple(part for pair in thing.items() for part in pair)
     if isinstance(thing, (set, frozenset, collections.deque, np.ndarray)):
         return tuple(thing.flat if isinstance(thing, np.ndarray) else thing)
-    if _slots_of(thing.__class__):
-        return tuple(getattr(thing, name, NotImplemented) for name in _slots_of(thing.__class__))
+    if slots_of(thing.__class__):
+        return tuple(getattr(thing, name, NotImplemented) for name in slots_of(thing.__class__))
     return (thing.digest(32) if thing.name.startswith("shake") else thing.digest(),)
 
 
@@ -181,7 +200,7 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
     elif isinstance(thing, io.IOBase):
         thing.seek(int(parts[0])) if parts else thing.close()
     else:
-        for name, part in zip(_slots_of(thing.__class__), parts):
+        for name, part in zip(slots_of(thing.__class__), parts):
             if part is not NotImplemented:
                 object.__setattr__(thing, name, part)
 
@@ -218,6 +237,18 @@ def can_take(entry: _core.Entry) -> bool:
     )
 
 
+def has_place(entry: _core.Entry) -> bool:
+    """Whether it is an iterator, a hash or a file that is read, of which a new one starts over."""
+    return not can_take(entry) or entry.kind == FILE and bool(entry.items())
+
+
+def put_form(any_array: Any, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
+    """In place, and past the setters of a subclass, whose attributes have their own changes."""
+    for name, value in ("dtype", dtype), ("shape", shape):
+        if getattr(cells_of(any_array), name) != value:
+            getattr(np.ndarray, name).__set__(any_array, value)
+
+
 def wraps_loop(thing: object) -> bool:
     """Whether it is an iterator that is asking a loop for its superstep, or holds one that is."""
     if isinstance(thing, types.GeneratorType):
@@ -235,9 +266,7 @@ def wrappers_variables(frame: types.FrameType) -> dict[str, Any]:
     for name, value in frame.f_locals.items():
         members = vars(value) if name == "self" and hasattr(value, "__dict__") else {}
         if frame.f_code.co_name == "__next__" and any(map(wraps_loop, members.values())):
-            variables |= {
-                sys.intern(f"self.{key}"): members[key] for key in members if key[0] != "_"
-            }
+            variables |= {sys.intern(f"self.{key}"): members[key] for key in members}
         else:
             variables[name] = value
     return {name: value for name, value in variables.items() if not wraps_loop(value)}

@@ -5,7 +5,7 @@ from __future__ import annotations
 from types import BuiltinFunctionType, CodeType, FrameType
 
 from polder import _core, objects
-from polder.changes import change_between, differences
+from polder.changes import change_between, differences, names_in, private_names_in
 from polder.paths import Paths, describe, pairs_in
 from polder.statement import ForStatement
 
@@ -34,13 +34,19 @@ def _is_data(value: object) -> bool:
 
 
 def changed_between(before: _core.Survey, now: _core.Survey) -> list[str]:
-    names = []
-    for path, old, new in differences(Paths(before), now):
+    """Those releases left alone the program's own attributes with `_`."""
+    names, paths = [], Paths(before)
+    for path, old, new in differences(paths, now):
         if isinstance(new.object, CodeType) or new.kind == objects.NAMES:
             was, assigned = pairs_in(old.attributes()), change_between(old, new).assigned
             names += [
                 f"`{key}`" for key in assigned if key in was and not objects.is_outside(was[key])
             ]
-        else:
+        elif not (paths.is_private(path) or _differs_only_in_private(old, new)):
             names.append(describe(path))
     return names
+
+
+def _differs_only_in_private(old: _core.Entry, new: _core.Entry) -> bool:
+    change = change_between(old, new)
+    return 0 < len(private_names_in(change, old)) == len(names_in(change, old))

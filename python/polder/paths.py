@@ -38,11 +38,21 @@ def is_ordered(path: Path) -> bool:
 
 
 class Paths:
-    def __init__(self, survey: _core.Survey):
-        self.survey = survey
+    def __init__(
+        self,
+        survey: _core.Survey,
+        modules: Sequence[str] = (),
+        known: Optional[_core.Survey] = None,
+    ):
+        """With `modules`, it has only what those lead to beyond the objects that were `known`."""
+        self.survey, self._beyond = survey, known
         self.frames = dict(zip(frame_keys(each.object for each in survey.frames), survey.frames))
         self._roots: dict[Hashable, Any] = dict(enumerate(objects.HIDDEN_ROOTS))
         self._roots |= {each.item(0).get("__name__"): each.item(0) for each in survey.frames}
+        imported = objects.programs_modules()
+        self._roots |= {name: names for name, names in imported.items() if survey.find(names)}
+        if modules:
+            self.frames, self._roots = {}, {name: imported[name] for name in modules}
         self._known: dict[int, Path] = {}
         self._search = self._all()
 
@@ -50,6 +60,20 @@ class Paths:
         if id(thing) not in self._known and self.survey.find(thing):
             any(id(thing) in self._known for _ in self._search)
         return self._known.get(id(thing))
+
+    def every(self) -> list[tuple[_core.Entry, Path]]:
+        """Before any other use."""
+        return list(self._search)
+
+    def is_private(self, path: Path) -> bool:
+        """Whether it leads through an attribute with `_` of one of the program's own objects."""
+        for at, (how, key) in enumerate(path[1:], 1):
+            may_be = how == "part" or how == "." and key.startswith("_")
+            owner: Any = self.follow(path[:at]) if may_be and is_ordered(path[:at]) else None
+            slots = objects.slots_of(owner.__class__) if how == "part" else []
+            if objects.is_private(owner, slots[key] if slots and key < len(slots) else key):
+                return True
+        return False
 
     def largest(self) -> str:
         """The variable that leads to the most."""
@@ -61,6 +85,8 @@ class Paths:
     def follow(self, path: Path) -> Any:
         """Raises KeyError if the program no longer has a name on the way, or else IndexError."""
         (root, key), *steps = path
+        if root == "root" and key not in self._roots:
+            raise IndexError(f"the module {key}")
         entry = self.frames[key] if root == "frame" else None
         thing: Any = None if entry else self._roots[key]
         for how, key in steps:
@@ -86,7 +112,7 @@ class Paths:
         while ways or unordered:
             thing, path = (ways or unordered).popleft()
             entry = None if id(thing) in self._known else self.survey.find(thing)
-            if not entry:
+            if not entry or len(path) > 1 and self._beyond and self._beyond.find(thing):
                 continue
             self._known[id(thing)] = path
             yield entry, path

@@ -7,13 +7,13 @@ import pickle
 import sys
 import traceback
 import types
-from typing import TYPE_CHECKING, Any, Iterator
+from typing import TYPE_CHECKING, Any, Iterator, Optional
 
 import numpy as np
 
-from polder import _core, objects
+from polder import _core, imports, objects
 from polder.changes import Change, Lost
-from polder.paths import Paths, describe, frame_keys
+from polder.paths import Path, Paths, describe, frame_keys
 from polder.saving import NO_WAY
 
 if TYPE_CHECKING:
@@ -38,6 +38,7 @@ class _Reader(pickle.Unpickler):
         self._file, self._size = io.BytesIO(saved), len(saved)
         super().__init__(self._file)
         self._paths, self._guard = paths, guard
+        self._imported: Optional[Paths] = None
         self._made: dict[bytes, Any] = {}
 
     def changes(self, caller: types.FrameType) -> Iterator[tuple[Any, Change, bool]]:
@@ -47,6 +48,9 @@ class _Reader(pickle.Unpickler):
         running = {(("frame", key),): frame for key, frame in zip(keys, frames)}
         while self._file.tell() < self._size:
             where, change = self.load()
+            if where is None:
+                self._imported = imports.again(change, self._paths.survey, self._guard)
+                continue
             is_new = isinstance(where, list)
             try:
                 thing = where[0] if is_new else running.get(where) or self._paths.follow(where)
@@ -55,7 +59,26 @@ class _Reader(pickle.Unpickler):
             if isinstance(change, str):
                 self._guard.refuse(change)
             if not isinstance(thing, Lost):
-                yield thing, change, is_new
+                yield thing, change if is_new else self._past_caches(thing, where, change), is_new
+
+    def _past_caches(self, thing: Any, path: Path, change: Change) -> Change:
+        """An attribute with `_`, or a key of a dict there, stays empty if its first value has no
+        pickle, so that the program fills it again. An earlier value would be stale."""
+        items = change.items if isinstance(thing, dict) and change.items else []
+        values = *change.assigned.values(), *items[1::2]
+        if isinstance(thing, types.FrameType) or not any(map(_has_no_pickle, values)):
+            return change
+        is_cache = isinstance(thing, dict) and self._paths.is_private(path)
+
+        def is_kept(names: Any, key: Any, value: Any) -> bool:
+            is_private = is_cache or objects.is_private(thing, key)
+            return not (is_private and _has_no_pickle(value) and names.get(key) is None)
+
+        names = thing if type(thing) is dict else getattr(thing, "__dict__", {})
+        assigned = {key: it for key, it in change.assigned.items() if is_kept(names, key, it)}
+        kept = (pair for pair in zip(items[::2], items[1::2]) if is_kept(thing, *pair))
+        parts = [part for pair in kept for part in pair] if items else change.items
+        return change._replace(assigned=assigned, items=parts)
 
     def persistent_load(self, name: bytes) -> Any:
         if name not in self._made:
@@ -68,12 +91,23 @@ class _Reader(pickle.Unpickler):
                 return self._paths.follow(detail)
             except LookupError:
                 return Lost(self._guard, describe(detail) + NO_WAY)
+        if what == "imported" and self._imported:
+            return self._imported.follow(detail)
         if what == "empty":
             return detail[0]()
         return self._guard.worker if what == "worker" else Lost(self._guard, detail)
 
 
+def _has_no_pickle(value: object) -> bool:
+    """Of a tuple too, if that holds for a part."""
+    if type(value) is tuple:
+        return any(map(_has_no_pickle, value))
+    return type(value) is Lost and value._what.endswith(NO_WAY)
+
+
 def _make(thing: Any, change: Change, is_new: bool) -> None:
+    if change.form:
+        objects.put_form(thing, *change.form)
     if change.items is not None:
         objects.put_parts(thing, change.items)
     if change.cells is not None:
@@ -84,7 +118,8 @@ def _make(thing: Any, change: Change, is_new: bool) -> None:
     assigned = {
         key: value
         for key, value in change.assigned.items()
-        if not (isinstance(value, Lost) and (is_librarys or is_new and key in vars(thing)))
+        if not (isinstance(value, Lost) and _has_no_pickle(value))
+        or not (is_librarys or is_new and key in vars(thing))
     }
     if assigned or change.deleted:
         objects.put_names(thing, assigned, change.deleted)

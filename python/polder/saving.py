@@ -2,13 +2,16 @@
 
 They are pickles of (where, change), one after another. `where` is a path, or a list of one new
 object. A text in place of the change says why there is none. Each persistent id is a pickle too.
+If the loop has imported modules of the program, the first is (None, what imports.py keeps of them).
 """
 
 from __future__ import annotations
 
 import copyreg
+import functools
 import importlib
 import io
+import math
 import pickle
 import sys
 import types
@@ -16,9 +19,10 @@ from typing import TYPE_CHECKING, Any, Optional
 
 import numpy as np
 
-from polder import _core, objects
+from polder import _core, imports, objects
 from polder.changes import Change, Lost, change_between, differences
 from polder.paths import Path, Paths, describe, is_ordered, pairs_in
+from polder.scratch import LARGE_BYTES, Spent, in_private_attributes, owner_of
 
 if TYPE_CHECKING:
     from polder.loop_guard import LoopGuard
@@ -26,7 +30,8 @@ if TYPE_CHECKING:
 NO_WAY = ", which cannot be restored"
 _TOO_LATE = ", whose value at the start of that superstep is not known"
 _NO_ROOM = ", which is large, and so many loops have ended that saves have no room for it"
-_LARGE_BYTES = 1 << 16
+_NO_PLACE = ", whose place cannot be restored"
+_SPENT = ", which was not saved, as its function does not name it after that loop"
 _ATOMS = {int, float, str, bytes, bool}
 _CONTAINERS = {list, dict, set}
 _SURE_TO_LOAD: Any = np.ndarray, np.generic, np.dtype, type, types.FunctionType
@@ -37,23 +42,40 @@ def encode(
     now: _core.Survey,
     guard: LoopGuard,
     is_late: bool,
+    is_over: bool,
     is_short_of_room: bool,
     unwritable: tuple[str, ...] = (),
+    needed: frozenset[int] = frozenset(),
 ) -> bytes:
     """`is_late`: the program had gone on by `now`, so the values that count are not known.
-    `unwritable` names the variables on which an earlier try has failed."""
+    `is_over`: the loop has ended, and none of its supersteps runs again.
+    An earlier try has failed on the `unwritable` variables, or found `needed` arrays in use."""
     paths, file = Paths(before), io.BytesIO()
-    writer = _Writer(file, paths, now, guard, _LARGE_BYTES if is_short_of_room else sys.maxsize)
+    writer = _Writer(file, paths, now, guard, LARGE_BYTES if is_short_of_room else sys.maxsize)
+    again = functools.partial(encode, before, now, guard, is_late, is_over, is_short_of_room)
+    if modules := imports.between(before, now):
+        imported = imports.Imported(modules, now, before)
+        writer.dump((None, f"the module {modules[0]}{_TOO_LATE}" if is_late else imported.state()))
+        writer.imported = imported.paths
+        needed |= {id(each) for each in imported.things()}
+    spent = guard.scratch.spent(before, now, needed) if guard.scratch and is_over else Spent()
+    left_out = in_private_attributes(paths, now) if is_short_of_room else {}
+    for path in left_out.values():
+        guard.warn_of_scratch(describe(path))
     stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
     for doubtful in filter(None, map(paths.to, now.doubtful() + stale)):
         writer.dump((doubtful, describe(doubtful) + _TOO_LATE))
     for path, old, new in differences(paths, now):
+        if id(new.object) in spent.arrays or id(new.object) in left_out:
+            continue
         change, refusal = change_between(old, new), ""
-        if not objects.can_take(new) or not is_ordered(path):
+        if new is spent.frame:
+            change.assigned.update({key: Lost(guard, f"`{key}`{_SPENT}") for key in spent.names})
+        if not objects.can_take(new) or not is_ordered(path) or _is_resized(old, new):
             guard.warn(refusal := describe(path) + NO_WAY)
         elif change.cells is not None and new.bytes > writer.most_bytes:
             guard.warn(refusal := describe(path) + _NO_ROOM)
-        elif is_late and (change.items is not None or change.cells is not None):
+        elif is_late and (change.items is not None or change.cells is not None or change.form):
             refusal = describe(path) + _TOO_LATE
         try:
             writer.write(path, describe(path), refusal or change._replace(assigned={}))
@@ -68,7 +90,8 @@ def encode(
                         ),
                     )
                 )
-                if name in unwritable and isinstance(new.object, (dict, types.CodeType)):
+                is_variable = isinstance(new.object, (dict, types.CodeType))
+                if name in unwritable and (is_variable or objects.is_private(new.object, key)):
                     value = Lost(guard, name + NO_WAY)
                 writer.write(
                     path,
@@ -79,8 +102,15 @@ def encode(
             guard.warn(refusal := f"{writer.name}{NO_WAY} ({error})")
             if writer.name in unwritable:
                 return pickle.dumps(([None], refusal))
-            return encode(before, now, guard, is_late, is_short_of_room, (*unwritable, writer.name))
+            return again((*unwritable, writer.name), needed)
+    if in_use := spent.arrays & writer.arrays():
+        return again(unwritable, needed | in_use)
     return file.getvalue()
+
+
+def _is_resized(old: _core.Entry, new: _core.Entry) -> bool:
+    forms = (entry.form for entry in (old, new) if entry.form)
+    return len({math.prod(shape) * dtype.itemsize for shape, dtype in forms}) > 1
 
 
 class _Writer(pickle.Pickler):
@@ -94,6 +124,7 @@ class _Writer(pickle.Pickler):
         self._paths, self._now, self._guard, self.most_bytes = paths, now, guard, most_bytes
         self._ids: dict[int, tuple[Optional[bytes], object]] = {}
         self._new: list[_core.Entry] = []
+        self.imported: Optional[Paths] = None  # within the modules that the loop has imported
         self.name = ""  # of the variable that is being written
         self._lost: Optional[Lost] = None  # for a part of it that cannot be made again
 
@@ -104,7 +135,13 @@ class _Writer(pickle.Pickler):
             entry = self._new.pop()
             has_items = entry.kind != objects.ARRAY or entry.object.dtype == object
             items = entry.items() if has_items else None
-            self.dump(([entry.object], Change(pairs_in(entry.attributes()), [], items)))
+            self.dump(
+                ([entry.object], Change(pairs_in(entry.attributes()), [], items, None, entry.form))
+            )
+
+    def arrays(self) -> set[int]:
+        """The ids of those whose cells anything that has been written leads to."""
+        return {id(owner_of(thing)) for _, thing in self._ids.values()}
 
     def persistent_id(self, thing: Any) -> Optional[bytes]:
         if type(thing) in _ATOMS:
@@ -118,12 +155,14 @@ class _Writer(pickle.Pickler):
         entry, path = self._now.find(thing), self._paths.to(thing)
         if path and is_ordered(path):
             return "path", path
+        if self.imported and (path := self.imported.to(thing)) and is_ordered(path):
+            return "imported", path
         if isinstance(thing, (_core.Worker, Lost)):
             return ("lost", thing._what) if isinstance(thing, Lost) else ("worker", None)
         if entry and entry.bytes > self.most_bytes:
             return "lost", self.name + _NO_ROOM
         if entry and entry.kind == objects.ITERATOR or not self._has_pickle(thing):
-            return "lost", self.name + NO_WAY
+            return "lost", self.name + (_NO_PLACE if entry and objects.has_place(entry) else NO_WAY)
         if entry and entry.kind in objects.WITH_PARTS and not isinstance(thing, (tuple, frozenset)):
             self._new.append(entry)
             if type(thing) in _CONTAINERS:

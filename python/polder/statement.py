@@ -17,7 +17,9 @@ class Code:
     """A function's instructions, by their place in it."""
 
     def __init__(self, code: CodeType):
+        self.function = code
         self.all = list(dis.get_instructions(code))
+        self._handlers = getattr(dis.Bytecode(code), "exception_entries", ())  # from Python 3.11
         self._offsets = [each.offset for each in self.all]
         self._lines = {at: line for a, b, line in code.co_lines() for at in range(a, b, 2)}
 
@@ -41,6 +43,22 @@ class Code:
                 seen.add(at)
                 open_ends += () if stops(at) else self.successors(at)
         return seen
+
+    def may_read(self, variable: str, start: int) -> bool:
+        """The value that it has there, also in a handler of an exception."""
+        seen, open_ends = set(), [start]
+        while open_ends:
+            each = self.all[at := open_ends.pop()]
+            names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+            is_named = "_FAST" in each.opname and variable in names
+            if is_named and "LOAD" in each.opname:
+                return True
+            if at not in seen and not is_named:
+                seen.add(at)
+                open_ends += self.successors(at)
+                around = (one for one in self._handlers if one.start <= each.offset < one.end)
+                open_ends += (self.place(one.target) for one in around)
+        return False
 
     def successors(self, at: int) -> Iterator[int]:
         if self.is_jump(at):
@@ -90,12 +108,21 @@ class ForStatement:
             at, lambda to: self.code.all[to].opname == "GET_ITER" and to < self.head
         )
 
+    @functools.cached_property
+    def spent_variables(self) -> list[str]:
+        """The function's own, of which it reads no value that they have when the loop has ended."""
+        function = self.code.function
+        if {"locals", "vars", "eval", "exec", "f_locals"} & {*function.co_names}:
+            return []
+        names = (name for name in function.co_varnames if name not in function.co_cellvars)
+        return [name for name in names if not self.code.may_read(name, self.end)]
+
     def is_plain_break(self, offset: int) -> bool:
         """Whether, after dropping its iterator there, the program does as if that had run out."""
         return self.code.place(offset) in self._breaks
 
     def _is_break(self, pop: int) -> bool:
-        """Saves leave out names with `_`. So `self._found = True; break` must run again."""
+        """Saves leave out variables with `_`. So `_found = True; break` must run again."""
         if not self.code.goes_on_alike(pop + 1, self.end):
             return False
         at = pop

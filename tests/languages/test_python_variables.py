@@ -22,8 +22,19 @@ class Model:
         self.time += self._secret
         Model.made += 1
 
+class Shy:
+    _made = 0
+    def __init__(self):
+        self._time, self.__rows, self._cells = 0, [], np.zeros(1)
+    def tick(self):
+        self._time += 1
+        self.__rows.append(self._time)
+        self._cells += 1
+        Shy._made += 1
+        return self._time, sum(self.__rows), self._cells, Shy._made
+
 class Slim:
-    __slots__ = ("count",)
+    __slots__ = ("count", "_count")
 
 @dataclasses.dataclass(frozen=True)
 class Key:
@@ -89,6 +100,13 @@ CASES = [
     ("x = Model().tick", "x()", "x.__self__.time"),
     ("x = None", "x = x or Model(); x.tick()", "x.tick(), x.time"),
     ("x = Slim(); x.count = 0", "x.count += 1", "x.count"),
+    ("x = Slim(); x._count = 0", "x._count += 1", "x._count"),
+    ("x = Shy()", "x.tick()", "x.tick()"),
+    ("x = None", "x = x or Shy(); x.tick()", "x.tick()"),
+    ("x = np.arange(12)", "x.shape = 3, 4", "x.tolist()"),
+    ("x = np.arange(12)", "x += 1; x.shape = -1, n % 3 + 1", "x.tolist()"),
+    ("x = np.ones(2, np.int64)", "x.dtype = np.int32", "x"),
+    ("x = None", "x = np.arange(12) if x is None else x; x.shape = -1, n % 3 + 1", "x.shape"),
     ("x = types.SimpleNamespace(a=0, b=0)", "x.a += 1; vars(x).pop('b', 0)", "x"),
     ("x = lambda: 0; x.time = 0", "x.time += 1", "x.time"),
     ("x = counter()", "x()", "x()"),
@@ -384,6 +402,8 @@ def test_what_was_not_looked_at_in_time_is_right_or_named(stop_and_resume, insid
     [
         ("x = iter(range(9))", "step in LOOP", "next(x)", "", "`x`"),
         ("x = {'a': (n for n in [0] * 9)}", "step in LOOP", "next(x['a'])", "", "`x['a']`"),
+        ("x = lambda: 0; x._ids = iter('abc')", "step in LOOP", "next(x._ids)", "", "`x._ids`"),
+        ("x = np.zeros(2)", "step in LOOP", "x.resize(9, refcheck=False)", "", "`x`"),
         ("import hashlib; x = hashlib.sha1()", "step in LOOP", "x.update(b'a')", "", "`x`"),
         ("x = open(np.__file__)", "step in LOOP", "next(x)", "", "`x`"),
         ("", "step in LOOP", "x = lambda: 0", "x()", "`x`"),
@@ -466,7 +486,7 @@ OLD_PROGRAM = """
 import numpy as np, polder
 with polder.Job() as job:
     total = job.state("total", np.int64)
-    clock, draws = 0, np.random.default_rng(1)
+    clock, draws, note = 0, np.random.default_rng(1), lambda: 0; note._times = []
     for step in job.supersteps(3):
         %s
     for step in job.supersteps(400):
@@ -481,6 +501,7 @@ with polder.Job() as job:
     "ended, resumed, named",
     [
         ("fresh = step.number", "other = step.get(total) + clock", None),
+        ("pass", "note._calls = step.number; note._times.append(0)", None),
         ("clock += 1", "pass", "`clock`"),
         ("draws.random()", "pass", "`draws`"),
         ("pass", "clock = 1 if step.number == 0 else clock", "`clock`"),

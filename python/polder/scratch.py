@@ -1,0 +1,108 @@
+"""The large arrays that the record of a finished loop leaves out."""
+
+from __future__ import annotations
+
+import collections
+import sys
+import weakref
+from types import FrameType
+from typing import Any, NamedTuple, Optional
+
+import numpy as np
+
+from polder import _core
+from polder.changes import change_between, differences, private_names_in
+from polder.paths import Path, Paths, pairs_in
+
+LARGE_BYTES = 1 << 16
+
+# Before Python 3.13, `f_locals` is a copy, which holds each value once more.
+_REFERENCES_OF_A_VARIABLE = 2 if sys.version_info < (3, 13) else 1
+
+
+class Spent(NamedTuple):
+    """What a save need not hold. The variables get placeholders, so no stale cell can be read."""
+
+    frame: Optional[_core.Entry] = None
+    names: tuple[str, ...] = ()
+    arrays: frozenset[int] = frozenset()  # the ids of those that own the cells
+
+
+class Scratch:
+    """Those that only the loop's own function holds, and that it has done with after the loop."""
+
+    def __init__(self, frame: FrameType, names: list[str]):
+        """When the loop opens, before a survey holds the values. Nothing after it reads `names`."""
+        self._code, self._names = frame.f_code, names
+        self._unshared = _held_only_by(frame, names) if names else set()
+
+    def spent(self, before: _core.Survey, now: _core.Survey, needed: frozenset[int]) -> Spent:
+        """The loop itself may have handed an array on. Such are `needed`."""
+        frames = [each for each in now.frames if each.object is self._code]
+        variables = pairs_in(frames[-1].attributes()) if frames else {}
+        owners = {key: owner_of(variables[key]) for key in self._names if key in variables}
+        arrays = frozenset(id(it) for it in owners.values() if self._is_spent(it, before, now))
+        arrays -= needed
+        names = tuple(key for key, owner in owners.items() if id(owner) in arrays)
+        return Spent(frames[-1], names, arrays) if frames else Spent()
+
+    def _is_spent(self, owner: Any, before: _core.Survey, now: _core.Survey) -> bool:
+        """One that is as it was costs nothing."""
+        old, new = before.find(owner), now.find(owner)
+        if not new or not _is_large(owner):
+            return False
+        return not old or id(owner) in self._unshared and not old.has_content_of(new)
+
+
+def in_private_attributes(paths: Paths, now: _core.Survey) -> dict[int, Path]:
+    """The large arrays that a loop has changed in the program's attributes with `_`, by id. They
+    are no scratch if it has changed another such attribute, which may say what they hold."""
+    arrays = {}
+    for path, old, new in differences(paths, now):
+        change = change_between(old, new)
+        if paths.is_private(path) and change.cells is not None and new.bytes > LARGE_BYTES:
+            arrays[id(new.object)] = path
+        elif paths.is_private(path) or private_names_in(change, old):
+            return {}
+    return arrays
+
+
+def owner_of(thing: Any) -> Any:
+    """Of a view, the array that has its cells. Anything else is its own."""
+    while issubclass(type(thing), np.ndarray):
+        base = vars(np.ndarray)["base"].__get__(thing)  # an expired view raises if it is asked
+        if not issubclass(type(base), np.ndarray):
+            break
+        thing = base
+    return thing
+
+
+def _is_large(owner: Any) -> bool:
+    is_plain = type(owner) is np.ndarray and owner.flags.owndata and not owner.dtype.hasobject
+    return is_plain and owner.nbytes > LARGE_BYTES
+
+
+def _held_only_by(frame: FrameType, names: list[str]) -> set[int]:
+    """The ids of the large arrays to which, and to whose views, nothing else refers."""
+    arrays, expected = _arrays_in(frame, names)
+    shared = {
+        id(owner_of(arrays[key]))
+        for key in arrays
+        # The other two are those of `arrays` and of the call.
+        if sys.getrefcount(arrays[key]) != expected[key] + 2 or weakref.getweakrefcount(arrays[key])
+    }
+    return {id(owner_of(each)) for each in arrays.values()} - shared
+
+
+def _arrays_in(frame: FrameType, names: list[str]) -> tuple[dict[int, Any], dict[int, int]]:
+    """By id, with the references that they have from those variables and from each other."""
+    arrays: dict[int, Any] = {}
+    references: dict[int, int] = collections.defaultdict(int)
+    for value in map(frame.f_locals.get, names):
+        if _is_large(owner_of(value)):
+            references[id(value)] += _REFERENCES_OF_A_VARIABLE
+            while value is not None and id(value) not in arrays:
+                arrays[id(value)] = value
+                value = value.base
+                references[id(value)] += 1
+    return arrays, references

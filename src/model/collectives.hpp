@@ -7,7 +7,7 @@
 
 #include "model/exact_sum.hpp"
 #include "model/ids.hpp"
-#include "polder/core.hpp"
+#include "polder/elements.hpp"
 
 namespace polder {
 

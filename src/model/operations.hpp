@@ -7,7 +7,7 @@
 #include <string>
 
 #include "model/errors.hpp"
-#include "polder/core.hpp"
+#include "polder/elements.hpp"
 
 namespace polder {
 

@@ -14,7 +14,8 @@
 #include "model/shape.hpp"
 #include "model/tally.hpp"
 #include "model/version.hpp"
-#include "polder/core.hpp"
+#include "polder/effort.hpp"
+#include "polder/elements.hpp"
 
 namespace polder {
 

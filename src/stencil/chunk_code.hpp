@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "model/operations.hpp"
+#include "polder/geometry.hpp"
 
 namespace polder::stencil {
 

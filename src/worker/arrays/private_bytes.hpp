@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/operations.hpp"
+#include "polder/core.hpp"
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder::worker {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include <functional>
 #include "model/ids.hpp"
 #include "model/operations.hpp"
 

@@ -2,6 +2,7 @@
 // replay.
 #pragma once
 
+#include "polder/core.hpp"
 #include "worker/connection/agent_connection.hpp"
 
 namespace polder::worker {

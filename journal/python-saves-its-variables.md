@@ -63,12 +63,20 @@ Scratch is the worst case, a superstep that does nothing but fill it. With a dig
 
 At first they were left out, like variables with `_`. A tester then got wrong results with status 0 from `self._t += 1`, and from SciPy's `ode`, `Sobol` and frozen distributions.
 On an attribute, `_` means private far more often than it means cache. So they are saved. But 0.3.0 had promised that a cache or a scratch array of such a name is left alone,
-and two things that cannot be saved must therefore not fail a job.
+so the next version tried to let two things that cannot be saved pass.
 
-| case | options | choice |
+| case | options | first choice |
 |---|---|---|
 | a value with no pickle | A placeholder fails a lazy `self._lu`. Keeping the earlier value leaves stale factors beside a restored `self._dt`. Dropping all of the object's private attributes loses `self._t` in silence. | It stays empty if it was empty, and is a placeholder otherwise. |
 | a large array, beyond 256 MiB | Failing breaks `self._scratch`. Leaving it out loses `self._depth`. Keeping only the last copy gives stale cells to the code between loops. | Left out with a warning, unless the loop changes other private attributes. |
+
+Both choices were guesses, and each was wrong in both directions. `self._callback = lambda ...`, set once, was lost in silence, and so was a large `self._depth`. Yet a cache with its key in
+`self._dt` failed, and so did scratch beside a counter. A cache and a result look alike, so only the program can tell them apart. Now there is one rule: what cannot be restored fails by name,
+and a class lists its caches in `__unsaved__`. That breaks 0.3.0's promise for caches with no pickle, at the cost of one line. The list is also applied when a save is opened, so a job that has failed
+for want of it can be resumed.
+
+SciPy's `vode` and `lsoda` keep half their state in Fortran's common blocks, and went on from a mixture with status 0. Refusing any change to such a solver would fail the usual use, which starts it
+anew in each superstep. So its flag `initialized` becomes a placeholder: starting anew overwrites that, and going on reads it.
 
 ## Modules that a loop imports
 
@@ -93,7 +101,7 @@ and nothing else in the record leads to it. The variables get placeholders, so a
 ## What remains
 
 - Variables with `_`, and what a library keeps in compiled code or in its globals, are lost in silence. That is the rule in the manual.
-- The two choices for attributes with `_` lose a value that was no cache, and fail a cache whose key is another attribute. `tests/languages/test_python_private.py` has these as expected failures.
+- A private attribute of a library's object that has no pickle is left for the library to make again.
 - In a module that a loop imports, one compiled object that is replaced by another of its type goes unnoticed.
 - A resting object that changes and changes back between two full surveys is not noticed. It matters only if that first happens after its loop's third run, and a save falls later in the same outer superstep.
 - A survey holds the objects that it has seen until the next. So a file that is dropped without `close()` within a superstep is flushed up to one superstep later.

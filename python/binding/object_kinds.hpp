@@ -32,7 +32,8 @@ class ObjectKinds {
   struct Type {
     py::object held;  // so that no other gets its address
     Kind kind = Kind::kValue;
-    py::object home;  // the names of the module that defines it, if that is the program's
+    py::object home;     // the names of the module that defines it, if that is the program's
+    py::object unsaved;  // a set of attributes' names, or None
   };
 
   const Type& type(PyTypeObject* type) {
@@ -68,7 +69,7 @@ class ObjectKinds {
     if (const auto known = types_.find(type); known != types_.end()) return known->second;
     const auto held = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(type));
     const auto kind = static_cast<Kind>(call("kind_of", held).cast<int>());
-    return types_[type] = {held, kind, call("home_of", held)};
+    return types_[type] = {held, kind, call("home_of", held), call("unsaved_in", held)};
   }
 
   const Module& module(py::handle names) {

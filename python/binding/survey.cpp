@@ -262,18 +262,20 @@ class Survey::Walker {
     PyTypeObject* const type = Py_TYPE(entry.object.ptr());
 
     if (type->tp_dictoffset == 0) return;
-    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)));
+    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)),
+                    Names::kAttributes, kinds_.type(type).unsaved);
   }
 
-  void read_attributes(Entry& entry, py::handle dict, Names names = Names::kAttributes) {
-    entry.attributes = parts(pairs_of(dict, names), &Entry::attributes);
+  void read_attributes(Entry& entry, py::handle dict, Names names = Names::kAttributes,
+                       py::handle unsaved = Py_None) {
+    entry.attributes = parts(pairs_of(dict, names, unsaved), &Entry::attributes);
   }
 
   void read_class(Entry& entry, PyTypeObject* type) {
     const py::object home = kinds_.type(type).home;
     if (home.is_none()) return;
     set_items(entry, {home.ptr(), type->tp_bases});
-    read_attributes(entry, type->tp_dict);
+    read_attributes(entry, type->tp_dict, Names::kAttributes, kinds_.type(type).unsaved);
   }
 
   void read_function(Entry& entry, const PyFunctionObject& function) {
@@ -340,12 +342,13 @@ class Survey::Walker {
     entry.items = parts(pointers_, &Entry::items);
   }
 
-  const Pointers& pairs_of(py::handle dict, Names names) {
+  const Pointers& pairs_of(py::handle dict, Names names, py::handle unsaved = Py_None) {
     pointers_.clear();
     PyObject* key = nullptr;
     PyObject* value = nullptr;
     for (Py_ssize_t at = 0; PyDict_Next(dict.ptr(), &at, &key, &value) != 0;) {
-      if (is_among(names, key)) pointers_.insert(pointers_.end(), {key, value});
+      if (is_among(names, key) && (unsaved.is_none() || PySet_Contains(unsaved.ptr(), key) == 0))
+        pointers_.insert(pointers_.end(), {key, value});
     }
     return pointers_;
   }

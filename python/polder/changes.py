@@ -61,19 +61,6 @@ def differences(paths: Paths, now: _core.Survey) -> Iterator[tuple[Path, _core.E
             yield path, old, new
 
 
-def names_in(change: Change, old: _core.Entry) -> list[Any]:
-    """Of the attributes and slots that it changes. None stands for any other part."""
-    names = [*change.assigned, *change.deleted]
-    if change.items is not None:
-        slots = zip(objects.slots_of(old.object.__class__), old.items(), change.items)
-        names += [name for name, was, now in slots if was is not now] or [None]
-    return names if change.cells is None and not change.form else [*names, None]
-
-
-def private_names_in(change: Change, old: _core.Entry) -> list[Any]:
-    return [name for name in names_in(change, old) if objects.is_private(old.object, name)]
-
-
 def change_between(old: _core.Entry, new: _core.Entry) -> Change:
     was, now = pairs_in(old.attributes()), pairs_in(new.attributes())
     items = None if old.has_items_of(new) else new.items()

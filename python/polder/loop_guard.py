@@ -24,7 +24,8 @@ _GATHERING_CALLS = set("sum fsum list tuple set dict sorted max min fromiter".sp
 
 _REMEDY = (
     "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
-    "step.number. If no result depends on it, keep it in a variable whose name starts with `_`"
+    "step.number. If no result depends on it, keep it in a variable whose name starts with `_`, "
+    "or list the attribute in its class's `__unsaved__`"
 )
 
 
@@ -80,14 +81,6 @@ class LoopGuard:
     def warn(self, what: str) -> None:
         if self.worker.rank() == 0:
             text = f"this loop changes {what}, so a crash or a resume would fail the job. {_REMEDY}"
-            warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
-
-    def warn_of_scratch(self, what: str) -> None:
-        if self.worker.rank() == 0:
-            text = (
-                f"saves have no more room for {what}, so a rollback loses what this loop does to "
-                "it. If a result depends on it, run this loop within a loop of supersteps"
-            )
             warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
 
     def warn_of_slowness(self, survey: _core.Survey) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 import array
 import collections
 import ctypes
@@ -28,6 +29,9 @@ WITH_PARTS = PLAIN, ARRAY, ASKED, SAMPLED, PICKLED
 
 # What `random.random()` and `np.random.random()` draw from.
 HIDDEN_ROOTS = (getattr(random.random, "__self__"), getattr(np.random.random, "__self__"))
+
+# Types of the standard library whose attributes the program names.
+OPEN_TO_ANY_NAME = types.FunctionType, types.SimpleNamespace, argparse.Namespace
 
 # Their objects stand for something outside the program's memory, such as a thread or a picture.
 _OUTSIDE = set(
@@ -63,7 +67,7 @@ def kind_of(cls: type) -> int:
     for classes, kind in _KINDS:
         if issubclass(cls, classes):
             return kind
-    if hasattr(cls, "hexdigest") and not home_of(cls):
+    if hasattr(cls, "hexdigest") and not home_of(cls) or has_place_in_fortran(cls):
         return ASKED
     if _is_iterator(cls):
         return ITERATOR
@@ -99,12 +103,19 @@ def _programs_modules_among(_count: int) -> dict[str, dict[str, Any]]:
     return {names["__name__"]: names for names in found if is_programs(names)}
 
 
-def is_private(owner: object, name: object) -> bool:
-    """Whether it is an attribute with `_` that the program has named, and not a library."""
-    if not str(name).startswith("_"):
-        return False
-    cls = owner if isinstance(owner, type) else type(owner)
-    return cls in (types.FunctionType, types.SimpleNamespace) or bool(home_of(cls))
+def unsaved_in(cls: type) -> Optional[frozenset[str]]:
+    """The attributes that it and its bases name in `__unsaved__`, as in `__slots__`."""
+    names: set[str] = set()
+    for base in cls.__mro__:
+        listed = vars(base).get("__unsaved__", ())
+        for name in [listed] if isinstance(listed, str) else listed:
+            names.add(f"_{base.__name__.lstrip('_')}{name}" if name.startswith("__") else name)
+    return frozenset(names) or None
+
+
+def has_place_in_fortran(cls: type) -> bool:
+    """As SciPy's vode, zvode and lsoda have. They go on from there if they are `initialized`."""
+    return str(cls.__module__).startswith("scipy.") and hasattr(cls, "active_global_handle")
 
 
 def has_variables(names: dict[str, Any]) -> bool:
@@ -128,7 +139,8 @@ def _is_outside(cls: type) -> bool:
 @functools.cache
 def slots_of(cls: Any) -> list[str]:
     members = (item for base in cls.__mro__ if home_of(base) for item in vars(base).items())
-    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
+    slots = (name for name, member in members if isinstance(member, types.MemberDescriptorType))
+    return [name for name in slots if name not in (unsaved_in(cls) or ())]
 
 
 def parts_of(thing: Any) -> tuple[Any, ...]:
@@ -157,6 +169,8 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
         return tuple(thing.flat if isinstance(thing, np.ndarray) else thing)
     if slots_of(thing.__class__):
         return tuple(getattr(thing, name, NotImplemented) for name in slots_of(thing.__class__))
+    if has_place_in_fortran(type(thing)):
+        return (thing.rwork.tobytes(),)
     return (thing.digest(32) if thing.name.startswith("shake") else thing.digest(),)
 
 

@@ -5,8 +5,8 @@ from __future__ import annotations
 from types import BuiltinFunctionType, CodeType, FrameType
 
 from polder import _core, objects
-from polder.changes import change_between, differences, names_in, private_names_in
-from polder.paths import Paths, describe, pairs_in
+from polder.changes import change_between, differences
+from polder.paths import Path, Paths, describe, is_ordered, pairs_in
 from polder.statement import ForStatement
 
 
@@ -42,11 +42,32 @@ def changed_between(before: _core.Survey, now: _core.Survey) -> list[str]:
             names += [
                 f"`{key}`" for key in assigned if key in was and not objects.is_outside(was[key])
             ]
-        elif not (paths.is_private(path) or _differs_only_in_private(old, new)):
+        elif not (_leads_through_private(paths, path) or _differs_only_in_private(old, new)):
             names.append(describe(path))
     return names
 
 
+def _is_private(owner: object, name: object) -> bool:
+    cls = owner if isinstance(owner, type) else type(owner)
+    is_programs = cls in objects.OPEN_TO_ANY_NAME or bool(objects.home_of(cls))
+    return is_programs and str(name).startswith("_")
+
+
+def _leads_through_private(paths: Paths, path: Path) -> bool:
+    for at, (how, key) in enumerate(path[1:], 1):
+        may_be = how == "part" or how == "." and key.startswith("_")
+        owner = paths.follow(path[:at]) if may_be and is_ordered(path[:at]) else None
+        slots = objects.slots_of(owner.__class__) if how == "part" else []
+        if _is_private(owner, slots[key] if slots and key < len(slots) else key):
+            return True
+    return False
+
+
 def _differs_only_in_private(old: _core.Entry, new: _core.Entry) -> bool:
     change = change_between(old, new)
-    return 0 < len(private_names_in(change, old)) == len(names_in(change, old))
+    names = [*change.assigned, *change.deleted]
+    if change.items is not None:
+        slots = zip(objects.slots_of(old.object.__class__), old.items(), change.items)
+        names += [name for name, was, now in slots if was is not now] or [None]
+    has_other_changes = change.cells is not None or change.form or not names
+    return not has_other_changes and all(_is_private(old.object, name) for name in names)

@@ -65,16 +65,6 @@ class Paths:
         """Before any other use."""
         return list(self._search)
 
-    def is_private(self, path: Path) -> bool:
-        """Whether it leads through an attribute with `_` of one of the program's own objects."""
-        for at, (how, key) in enumerate(path[1:], 1):
-            may_be = how == "part" or how == "." and key.startswith("_")
-            owner: Any = self.follow(path[:at]) if may_be and is_ordered(path[:at]) else None
-            slots = objects.slots_of(owner.__class__) if how == "part" else []
-            if objects.is_private(owner, slots[key] if slots and key < len(slots) else key):
-                return True
-        return False
-
     def largest(self) -> str:
         """The variable that leads to the most."""
         sizes: collections.Counter[str] = collections.Counter()

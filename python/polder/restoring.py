@@ -13,7 +13,7 @@ import numpy as np
 
 from polder import _core, imports, objects
 from polder.changes import Change, Lost
-from polder.paths import Path, Paths, describe, frame_keys
+from polder.paths import Paths, describe, frame_keys
 from polder.saving import NO_WAY
 
 if TYPE_CHECKING:
@@ -59,26 +59,7 @@ class _Reader(pickle.Unpickler):
             if isinstance(change, str):
                 self._guard.refuse(change)
             if not isinstance(thing, Lost):
-                yield thing, change if is_new else self._past_caches(thing, where, change), is_new
-
-    def _past_caches(self, thing: Any, path: Path, change: Change) -> Change:
-        """An attribute with `_`, or a key of a dict there, stays empty if its first value has no
-        pickle, so that the program fills it again. An earlier value would be stale."""
-        items = change.items if isinstance(thing, dict) and change.items else []
-        values = *change.assigned.values(), *items[1::2]
-        if isinstance(thing, types.FrameType) or not any(map(_has_no_pickle, values)):
-            return change
-        is_cache = isinstance(thing, dict) and self._paths.is_private(path)
-
-        def is_kept(names: Any, key: Any, value: Any) -> bool:
-            is_private = is_cache or objects.is_private(thing, key)
-            return not (is_private and _has_no_pickle(value) and names.get(key) is None)
-
-        names = thing if type(thing) is dict else getattr(thing, "__dict__", {})
-        assigned = {key: it for key, it in change.assigned.items() if is_kept(names, key, it)}
-        kept = (pair for pair in zip(items[::2], items[1::2]) if is_kept(thing, *pair))
-        parts = [part for pair in kept for part in pair] if items else change.items
-        return change._replace(assigned=assigned, items=parts)
+                yield thing, change, is_new
 
     def persistent_load(self, name: bytes) -> Any:
         if name not in self._made:
@@ -98,13 +79,6 @@ class _Reader(pickle.Unpickler):
         return self._guard.worker if what == "worker" else Lost(self._guard, detail)
 
 
-def _has_no_pickle(value: object) -> bool:
-    """Of a tuple too, if that holds for a part."""
-    if type(value) is tuple:
-        return any(map(_has_no_pickle, value))
-    return type(value) is Lost and value._what.endswith(NO_WAY)
-
-
 def _make(thing: Any, change: Change, is_new: bool) -> None:
     if change.form:
         objects.put_form(thing, *change.form)
@@ -112,14 +86,23 @@ def _make(thing: Any, change: Change, is_new: bool) -> None:
         objects.put_parts(thing, change.items)
     if change.cells is not None:
         np.copyto(objects.cells_of(thing), change.cells)
-    # A library's object makes again what it cannot pickle, and so does a class that pickles itself.
-    is_instance = not isinstance(thing, (dict, type, types.FrameType, types.SimpleNamespace))
-    is_librarys = is_instance and not objects.home_of(type(thing))
     assigned = {
         key: value
         for key, value in change.assigned.items()
-        if not (isinstance(value, Lost) and _has_no_pickle(value))
-        or not (is_librarys or is_new and key in vars(thing))
+        if not _is_made_again(thing, key, value, is_new)
     }
     if assigned or change.deleted:
         objects.put_names(thing, assigned, change.deleted)
+
+
+def _is_made_again(thing: Any, name: Any, value: object, is_new: bool) -> bool:
+    """An attribute may have joined `__unsaved__` since the save. A class that pickles itself makes
+    again what has no pickle, and so does a library in its private attributes."""
+    cls = thing if isinstance(thing, type) else type(thing)
+    if name in (objects.unsaved_in(cls) or ()):
+        return True
+    if not isinstance(value, Lost) or not value._what.endswith(NO_WAY):
+        return False
+    is_instance = not isinstance(thing, (dict, type, types.FrameType, *objects.OPEN_TO_ANY_NAME))
+    is_librarys = is_instance and not objects.home_of(cls) and name.startswith("_")
+    return is_librarys or is_new and name in vars(thing)

@@ -22,7 +22,7 @@ import numpy as np
 from polder import _core, imports, objects
 from polder.changes import Change, Lost, change_between, differences
 from polder.paths import Path, Paths, describe, is_ordered, pairs_in
-from polder.scratch import LARGE_BYTES, Spent, in_private_attributes, owner_of
+from polder.scratch import LARGE_BYTES, Spent, owner_of
 
 if TYPE_CHECKING:
     from polder.loop_guard import LoopGuard
@@ -59,18 +59,19 @@ def encode(
         writer.imported = imported.paths
         needed |= {id(each) for each in imported.things()}
     spent = guard.scratch.spent(before, now, needed) if guard.scratch and is_over else Spent()
-    left_out = in_private_attributes(paths, now) if is_short_of_room else {}
-    for path in left_out.values():
-        guard.warn_of_scratch(describe(path))
     stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
     for doubtful in filter(None, map(paths.to, now.doubtful() + stale)):
         writer.dump((doubtful, describe(doubtful) + _TOO_LATE))
     for path, old, new in differences(paths, now):
-        if id(new.object) in spent.arrays or id(new.object) in left_out:
+        if id(new.object) in spent.arrays:
             continue
         change, refusal = change_between(old, new), ""
         if new is spent.frame:
             change.assigned.update({key: Lost(guard, f"`{key}`{_SPENT}") for key in spent.names})
+        if objects.has_place_in_fortran(type(new.object)):
+            change = change._replace(items=None)
+            if new.object.initialized is not False:
+                change.assigned["initialized"] = Lost(guard, describe(path[:-1]) + _NO_PLACE)
         if not objects.can_take(new) or not is_ordered(path) or _is_resized(old, new):
             guard.warn(refusal := describe(path) + NO_WAY)
         elif change.cells is not None and new.bytes > writer.most_bytes:
@@ -90,8 +91,7 @@ def encode(
                         ),
                     )
                 )
-                is_variable = isinstance(new.object, (dict, types.CodeType))
-                if name in unwritable and (is_variable or objects.is_private(new.object, key)):
+                if name in unwritable:
                     value = Lost(guard, name + NO_WAY)
                 writer.write(
                     path,
@@ -175,6 +175,8 @@ class _Writer(pickle.Pickler):
             return getattr(home, thing.__qualname__, None) is thing
         if objects.is_outside(thing):
             return type(thing).__module__ in ("polder.scope", "polder.handles", "polder.changes")
+        if objects.has_place_in_fortran(type(thing)):
+            return False
         if isinstance(thing, np.ndarray):
             if isinstance(thing.base, np.ndarray) and self._now.find(thing):
                 return thing.base.flags.forc and self._is_kept(thing.base)

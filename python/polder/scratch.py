@@ -11,8 +11,7 @@ from typing import Any, NamedTuple, Optional
 import numpy as np
 
 from polder import _core
-from polder.changes import change_between, differences, private_names_in
-from polder.paths import Path, Paths, pairs_in
+from polder.paths import pairs_in
 
 LARGE_BYTES = 1 << 16
 
@@ -52,19 +51,6 @@ class Scratch:
         if not new or not _is_large(owner):
             return False
         return not old or id(owner) in self._unshared and not old.has_content_of(new)
-
-
-def in_private_attributes(paths: Paths, now: _core.Survey) -> dict[int, Path]:
-    """The large arrays that a loop has changed in the program's attributes with `_`, by id. They
-    are no scratch if it has changed another such attribute, which may say what they hold."""
-    arrays = {}
-    for path, old, new in differences(paths, now):
-        change = change_between(old, new)
-        if paths.is_private(path) and change.cells is not None and new.bytes > LARGE_BYTES:
-            arrays[id(new.object)] = path
-        elif paths.is_private(path) or private_names_in(change, old):
-            return {}
-    return arrays
 
 
 def owner_of(thing: Any) -> Any:

@@ -1,13 +1,8 @@
-"""Attributes with `_` outlast a resume, and caches and scratch in them do not stand in its way."""
+"""Attributes with `_` outlast a resume, unless their class lists them in `__unsaved__`."""
 
 import pytest
 
 from languages.test_python_loops import HOLD
-
-
-def known_bug(*values, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(*values, marks=mark)
 
 
 def test_what_scipy_keeps_in_private_is_restored(stop_and_resume):
@@ -40,28 +35,26 @@ def test_what_scipy_keeps_in_private_is_restored(stop_and_resume):
         ("pass", "hasattr(self, '_f') or setattr(self, '_f', make())", "self._f"),
         ("self._f = {}", "self._f.setdefault(1, (make(), 0))", "self._f[1][0]"),
         ("self._f = collections.defaultdict(make)", "pass", "self._f[1]"),
-        known_bug(
+        (
             "self._f = self._key = None",
             "if self._key != 1: self._f, self._key = make(), 1",
             "self._f",
-            reason="the key of a cache is restored without its value",
         ),
-        known_bug(
-            "self._f = None",
-            "if self._time == 1: self._f = make()",
-            "(self._f or int)",
-            reason="a first value with no pickle is taken for a cache",
-        ),
+        ("self.__g = None", "self.__g = self.__g or make()", "self.__g"),
     ],
 )
-def test_a_cache_that_has_no_pickle_is_filled_again(stop_and_resume, empty, fill, use):
+def test_an_unsaved_cache_is_filled_again(stop_and_resume, empty, fill, use):
     body = f"""
         import collections
 
         def make():
             return lambda: 7
 
-        class Model:
+        class Base:
+            __unsaved__ = "_key"
+
+        class Model(Base):
+            __unsaved__ = ("_f", "__g")
             def __init__(self):
                 self._time, self._timings = 0, []
                 {empty}
@@ -80,38 +73,62 @@ def test_a_cache_that_has_no_pickle_is_filled_again(stop_and_resume, empty, fill
     assert (result.status, result.stdout) == (0, "4 7\n" * 2), result.stderr
 
 
-def test_a_value_with_no_pickle_that_replaces_another_is_named(stop_and_resume):
-    body = """
+@pytest.mark.parametrize(
+    "owner, name, first",
+    [
+        ("Model()", "_rate", "lambda: 1"),
+        ("Model()", "_rate", "None"),
+        ("argparse.Namespace()", "_rate", "None"),
+        ("textwrap.TextWrapper()", "rate", "None"),
+    ],
+)
+def test_an_attribute_with_no_pickle_is_named(stop_and_resume, owner, name, first):
+    body = f"""
+        import argparse, textwrap
+
         class Model:
-            _rate = staticmethod(lambda: 0)
-        model = Model()
-        model._rate = lambda: 1
+            pass
+        model = {owner}
+        model.{name} = {first}
         for step in job.supersteps(3):
-            model._rate = lambda: 2
+            model.{name} = lambda: 2
     """
-    result = stop_and_resume(body + HOLD + "        job.print(model._rate())")
-    assert result.status == 1 and "changes `model._rate`" in result.stderr, result.stderr
+    result = stop_and_resume(body + HOLD + f"        job.print((model.{name} or int)())")
+    assert result.status == 1 and f"changes `model.{name}`" in result.stderr, result
+
+
+def test_a_cache_can_be_listed_after_its_job_was_saved(stop_and_resume):
+    body = """
+        import os
+
+        class Model:
+            __unsaved__ = ["_f"] if os.path.exists(GO) else []
+            _f = None
+            def rate(self):
+                self._f = self._f or (lambda: 7)
+                return self._f()
+        model = Model()
+        for step in job.supersteps(3):
+            model.rate()
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(model.rate())")
+    assert (result.status, result.stdout) == (0, "7\n" * 2), result.stderr
 
 
 @pytest.mark.parametrize(
-    "inside, printed, may_fail",
+    "inside, printed, unsaved",
     [
-        ("self._cells[0] = self.calls", "solver.calls", False),
-        ("self._cells[0] += 1; self._calls += 1", "solver._cells[0]", True),
-        known_bug("self._cells[0] += 1", "solver._cells[0]", True, reason="taken for scratch"),
-        known_bug(
-            "self._cells[0] = self.calls; self._calls += 1",
-            "solver.calls",
-            False,
-            reason="scratch beside another private attribute is taken for a result",
-        ),
+        ("self._cells[0] = self.calls; self._calls += 1", "solver._calls", ["_cells"]),
+        ("self._cells[0] += 1; self._calls += 1", "solver._cells[0]", []),
+        ("self._cells[0] += 1", "solver._cells[0]", []),
     ],
 )
 def test_a_large_private_array_for_which_saves_have_no_room(
-    stop_and_resume, inside, printed, may_fail
+    stop_and_resume, inside, printed, unsaved
 ):
     body = f"""
         class Solver:
+            __unsaved__ = {unsaved}
             def __init__(self):
                 self._cells, self._calls, self.calls = np.zeros(2**22, int), 0, 0
             def solve(self):
@@ -124,25 +141,29 @@ def test_a_large_private_array_for_which_saves_have_no_room(
             solver.solve()
     """
     result = stop_and_resume(body + HOLD + f"        job.print({printed})")
-    is_named = may_fail and result.status == 1 and "changes `self._cells`" in result.stderr
+    is_named = not unsaved and result.status == 1 and "changes `self._cells`" in result.stderr
     assert is_named or (result.status, result.stdout) == (0, "9\n" * 2), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its place is in Fortran")
-def test_a_solver_with_compiled_state_is_restored_or_named(stop_and_resume):
-    body = """
+@pytest.mark.parametrize("method", ["vode", "lsoda"])
+def test_a_solver_with_its_place_in_fortran_can_start_anew_but_not_go_on(stop_and_resume, method):
+    body = f"""
         from scipy import integrate
 
         def make():
-            solver = integrate.ode(lambda t, y: -y).set_integrator("vode")
+            solver = integrate.ode(lambda t, y: -y).set_integrator("{method}")
             return solver.set_initial_value([1.0], 0)
 
-        twin = make()
-        expected = [twin.integrate(twin.t + 0.1)[0] for _ in range(4)][-1]
-        solver = make()
+        fresh, solver = make(), make()
+        for step in job.supersteps(3):
+            fresh.set_initial_value([1.0], 0).integrate(1)
+        solver.integrate(0.1)
         for step in job.supersteps(3):
             solver.integrate(solver.t + 0.1)
     """
-    end = "        job.print(solver.integrate(solver.t + 0.1)[0] == expected)"
+    end = """
+        fresh.set_initial_value([1.0], 0).integrate(1)
+        solver.integrate(solver.t + 0.1)
+    """
     result = stop_and_resume(body + HOLD + end)
-    assert result.stdout == "True\n" * 2 or "changes `solver" in result.stderr, result
+    assert result.status == 1 and "changes `solver`, whose place" in result.stderr, result

@@ -1,0 +1,47 @@
+"""The workload `coast`."""
+
+import subprocess
+
+import numpy as np
+from osgeo import gdal
+
+from flood_scenarios import NODATA, final_balance, read_raster, read_table
+from local_cluster import ROOT, program
+
+
+def make(folder, *options):
+    subprocess.run([ROOT / "bench/coast.py", folder, *map(str, options)], check=True)
+    return {path.name: path.read_bytes() for path in folder.rglob("*.*")}
+
+
+def forecast(folder):
+    command = [program("polder-flood"), folder / "scenario.toml", "--out", folder / "out"]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def test_the_files_depend_on_the_seed_alone(tmp_path):
+    one, same, other = (
+        make(tmp_path / name, "--cells", 100, "--seed", seed) for name, seed in zip("abc", "112")
+    )
+    assert one == same
+    assert all(one[name] != other[name] for name in ("0-0.tif", "rain.nc", "scenario.toml"))
+
+
+def test_it_has_every_kind_of_forcing_and_fine_rain_changes_nothing(tmp_path):
+    options = ["--cells", 300, "--duration", 120]
+    make(tmp_path / "coarse", *options)
+    make(tmp_path / "fine", *options, "--fine-rain")
+    assert forecast(tmp_path / "coarse") == forecast(tmp_path / "fine")
+    balance = final_balance(tmp_path / "coarse/out")
+    assert balance["inflow"] > 0 and balance["rain"] > 0 and balance["level"] != 0
+    assert len({row["gauge"] for row in read_table(tmp_path / "coarse/out/gauges.csv")}) == 100
+    heights = read_raster(tmp_path / "coarse/terrain.vrt")
+    assert list(np.unique(heights)[:2]) == [NODATA, -500]
+
+
+def test_a_large_terrain_repeats_with_no_seam(tmp_path):
+    subprocess.run([ROOT / "bench/coast.py", tmp_path, "--cells", "20000"], check=True)
+    terrain = gdal.Open(str(tmp_path / "terrain.vrt"))
+    across_seams = terrain.ReadAsArray(8191, 16383, 2, 2)
+    assert np.ptp(across_seams) < 2
+    assert terrain.ReadAsArray(19999, 19999, 1, 1) == terrain.ReadAsArray(3615, 3615, 1, 1)

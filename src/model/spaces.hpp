@@ -14,6 +14,7 @@ enum class SpaceKind : std::uint8_t {
   kFrozen,     // an array as it was at `arrive`
   kInputs,     // the agent's records and copies of the files that the job has read
   kSight,      // what a view showed in a superstep that left its loop
+  kPages,      // a stretch of memory, whose pages are numbered by their addresses
 };
 
 inline constexpr std::size_t kMaxDeclarations = 0xffff;

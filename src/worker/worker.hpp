@@ -2,6 +2,7 @@
 #pragma once
 
 #include "polder/binding.hpp"
+#include "polder/pages.hpp"
 #include "worker/arrays/reader.hpp"
 #include "worker/loops/observer.hpp"
 #include "worker/loops/supersteps.hpp"
@@ -103,6 +104,9 @@ class Worker : public core::Worker {
   friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
   friend std::optional<std::string> core::saved_blob(core::Worker& worker);
   friend bool core::is_on_way_back_in(core::Worker& worker);
+  friend void core::keep_pages_in_saves(core::Worker&, std::function<std::vector<Bytes>()>);
+  friend void core::load_saved_pages(core::Worker& worker);
+  friend std::optional<std::vector<std::byte>> core::next_observed(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

@@ -4,10 +4,20 @@
 
 namespace polder::worker {
 
-Bytes Observer::observe(const Position& position, const core::Observation& look) {
-  const std::uint64_t ordinal = position.ordinal();
+void Observer::skip_to(std::uint64_t ordinal) {
   while (next_ < earlier_.size() && earlier_[next_].position.ordinal() < ordinal)
     earlier_[next_++] = {};
+}
+
+std::optional<std::vector<std::byte>> Observer::next(const Position& position) {
+  skip_to(position.ordinal());
+  if (next_ == earlier_.size()) return std::nullopt;
+  return to_bytes(earlier_[next_].value);
+}
+
+Bytes Observer::observe(const Position& position, const core::Observation& look) {
+  const std::uint64_t ordinal = position.ordinal();
+  skip_to(ordinal);
   if (next_ == earlier_.size()) {
     value_ = look();
     if (agent_.keeps_observed()) {

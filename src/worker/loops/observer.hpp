@@ -13,8 +13,12 @@ class Observer {
 
   // The bytes are good until the next call. Throws UsageError.
   Bytes observe(const Position& position, const core::Observation& look);
+  // What the next call would hand back, here or at a later position.
+  std::optional<std::vector<std::byte>> next(const Position& position);
 
  private:
+  void skip_to(std::uint64_t ordinal);
+
   AgentConnection& agent_;
   std::vector<from_worker::Observed> earlier_;
   std::size_t next_ = 0;

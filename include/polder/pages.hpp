@@ -1,0 +1,19 @@
+// For a layer that saves a program's memory as it is, by address. See also polder/binding.hpp.
+#pragma once
+
+#include "polder/core.hpp"
+
+namespace polder::core {
+
+// Each save calls `list`, after the `fill` of keep_in_saves, and holds those bytes. They are whole
+// pages, in order of address. Pages that are zero, or as in the last save, cost nothing.
+void keep_pages_in_saves(Worker& worker, std::function<std::vector<Bytes>()> list);
+
+// Copies the pages of the save that this worker starts from to their addresses. All that was listed
+// must be mapped, writable and zero.
+void load_saved_pages(Worker& worker);
+
+// What the next `observe` will hand back. None if it will look afresh.
+std::optional<std::vector<std::byte>> next_observed(Worker& worker);
+
+}  // namespace polder::core

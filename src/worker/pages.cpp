@@ -1,0 +1,21 @@
+#include "polder/pages.hpp"
+
+#include "worker/worker.hpp"
+
+namespace polder::core {
+
+void keep_pages_in_saves(Worker& worker, std::function<std::vector<Bytes>()> list) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().pages().set_list(
+      std::move(list));
+}
+
+void load_saved_pages(Worker& worker) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().pages().load();
+}
+
+std::optional<std::vector<std::byte>> next_observed(Worker& worker) {
+  auto& own = dynamic_cast<worker::Worker&>(worker);
+  return own.observer_.next(own.boundaries_.position());
+}
+
+}  // namespace polder::core

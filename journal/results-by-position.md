@@ -77,13 +77,35 @@ status 0. Release 0.3.0 got that right by its stamps. All three writes can fall 
 | the worker reads its files at the boundary | Closing a file drops the process's POSIX locks on it, which SQLite needs. It also does not know its children's files. |
 | **the worker waits at the boundary while its agent seals what was heard** | Chosen. A worker that has written nothing only reads one word of its page. |
 
-Only the last was built. A seal is a digest of the inode, size and time of change, and of the first 64 KiB if the stamp is so fresh that a second write could get the same one.
+Only the last was built. **A position holds for sealed bytes and no others,** in every folder.
 Bytes that no seal explains get an open-ended place: the notice's position is only their lower bound. Dropping the position altogether would make every log that stays open
 race with versions from before its opening.
 
 An update may see a change before its notice, so an entry can be open-ended for a moment. Its correction must then remove it even if a third version beats the correction,
 and the file that was put aside must get its name back. `History::add` did neither, which could already give a false race for a name's first write.
 If a crash swallows the notice, no correction comes. A name's history therefore keeps each pod's latest view that has written it, and passes over open-ended versions of earlier ones.
+
+The first seal was the inode, size and time of modification, with the first 64 KiB of a fresh file. A tool that keeps all of those, as `cp -p` can, lost with status 0.
+
+| a seal of | verdict |
+|---|---|
+| all bytes, always | A log that is opened again in each superstep would cost its whole size each time. |
+| the time of change, which no tool can set, after waiting until the folder's clock has moved on | 20 ms for each superstep that writes a file, and 2 s where stamps count whole seconds. |
+| **whichever is quicker, at 1 ns a byte** | Chosen. A file that was only linked is never read. |
+
+A folder that is renamed outside the collected one was not sealed, because it may be vast. Now the collected folder is listed instead, and whatever leads into the renamed one is sealed.
+
+### The launcher's own folder
+
+Nobody lists that folder, so a tool's write there shows only when a copy is about to replace it. It was then taken for an edit, or for yesterday's file, and lost with status 0.
+That needed no earlier write by a worker, which we had not seen until we wrote the rule down. Now:
+
+- Agents there seal too. A notice whose seal has not come is open-ended, since a copy could otherwise replace a tool's bytes in the 0.2 s between the two.
+- Agents post when each view first came, by the folder's clock. An unexplained file that has changed since becomes an open-ended version. It may be an edit too, so it races and never wins.
+- A rival that was written in place keeps the name, and the copy goes beside it. The other way round, a late notice would give its position to the copy's bytes.
+
+A resumed program that removed this folder took the stays of earlier runs with it, and ended with status 1. A second copy of the stays in `--dir` would hide a real loss of the folder.
+So that copy counts only once a later stay says that a worker has removed the books.
 
 ### Books that a program does not see
 
@@ -130,19 +152,16 @@ The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agen
 
 ## What is left
 
-- Time stamps still say *whether* a file needs a new digest. Their values are compared in three places, none of which orders anything: a file behind a link
+- Time stamps still say *whether* a file needs a new digest. Their values are compared in four places, none of which orders anything: a file in the launcher's folder may be a tool's if it has changed since a sharing host came; a file behind a link
   that leads out of the folder is an input if it is older than the job and was not heard; another job's manifest is read only if it has changed since the launch;
   and old books are removed after 30 days. The migration orders the dues of 0.3.0 by their stamps, as that release promised.
-- A host that shares the launcher's folder posts its notices up to 0.25 s late. A copy of an earlier version that arrives in between replaces its file. If that is the name's first
-  copy the run ends with status 1, and otherwise the file is kept aside as an edit.
+- A copy can replace a file in the launcher's folder in the instant between a look at it and the rename. If that write was heard, the run ends with status 1. A tool's is lost.
 - A name that was heard but not yet entered when its host crashed is trusted at the next launch, and then replaced by the replay.
 - If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
 - Nothing was run on NFS, or on more than six hosts.
-- Files in the launcher's own folder are not sealed, since a change there cannot be told from a user's edit. A tool that overwrites a worker's file there
-  still loses to another host's older version (a strict expected failure). Nor is a folder sealed that is renamed behind a link out of the collected one.
+- A run without `--collect` makes no seals, so a tool's write in it needs `publish`.
 - An open-ended version has no upper bound. So a file that is closed a superstep after its opening races with another host's much later version.
-- A resumed program that removes the launcher's own folder removes the stays of earlier runs, and ends with status 1 (a strict expected failure).
 - An agent makes the collected folder again if it is gone. `rm -r results; mv new results` can then move `new` into it, and a `mkdir` fails if it comes
   between the agent's making of the folder and of the books.
 - What seals cost a program that writes many files in each superstep has not been measured.

@@ -171,17 +171,76 @@ def test_a_tools_file_does_not_keep_the_position_of_a_workers(lab, launch, text,
     assert_a_race_of(lab, job.finish(), {"second", text})
 
 
-@pytest.mark.xfail(strict=True, reason="files in the launcher's own folder are not sealed")
-def test_nor_does_it_on_a_host_that_shares_the_launchers_folder(lab, launch):
+def tool_after_b(first, tool):
+    return f"""
+        for step in job.supersteps(5):
+            wait_for({{0: "start", 2: "tool", 4: "finish"}}.get(step.number, ""))
+            if (host, step.number) == ("a", 0):
+                {first}
+            if (host, step.number) == ("b", 1):
+                write("second")
+            if (host, step.number) == ("c", 1):
+                write("", "other")
+            if (host, step.number) == ("a", 2):
+                subprocess.run(["sh", "-ec", {tool!r}], env={{}}, check=True)
+                write("", SHARED + "/done")
+    """
+
+
+@pytest.mark.parametrize(
+    "first, text, is_late",
+    [
+        ("write('first')", "third", False),
+        ("write('first')", "third", True),
+        ("write('first')", "first", True),
+        ("pass", "third", False),
+    ],
+)
+def test_nor_does_it_on_a_host_that_shares_the_launchers_folder(lab, launch, first, text, is_late):
     share_results(lab, lab.work, lab.disk("a"))
-    job = launch(TOOL_OVER_WORKER.format("third"))
+    job = launch(tool_after_b(first, f"printf {text} > results/table"))
     job.wait_for(lambda now: now["state"] == "running")
     signal_relay(lab, "b", "STOP")
-    open_gates(lab, "start", "tool")
+    open_gates(lab, "start")
+    wait_until(lambda: not is_late or (lab.work / "results/other").exists(), "a round")
+    open_gates(lab, "tool")
     wait_until((lab.shared / "done").exists, "the tool")
     signal_relay(lab, "b", "CONT")
     open_gates(lab, "finish")
-    assert job.finish().status == 1 or (lab.work / "results/table").read_text() == "third"
+    assert_a_race_of(lab, job.finish(), {"second", text})
+
+
+@pytest.mark.parametrize("size", [100_000, 21_000_000], ids=["read", "too large to read"])
+def test_nor_if_the_tool_keeps_the_size_the_stamp_and_the_start(lab, launch, size):
+    tool = f"""touch -r results/table stamp
+        printf y | dd of=results/table bs=1 seek={size - 1} conv=notrunc status=none
+        touch -r stamp results/table"""
+    open_gates(lab, "start", "tool", "finish")
+    job = launch(tool_after_b(f"write('x' * {size})", tool))
+    assert_a_race_of(lab, job.finish(), {"second", "x" * (size - 1) + "y"})
+
+
+@pytest.mark.parametrize("has_tool", [True, False])
+def test_a_folder_is_sealed_that_is_renamed_behind_an_outward_link(lab, launch, has_tool):
+    body = f"""
+        for step in job.supersteps(4):
+            if (host, step.number) == ("a", 0):
+                os.mkdir("far")
+                os.symlink("../far", "results/link")
+            if (host, step.number) == ("a", 1):
+                os.mkdir("far/draft")
+                write("first", "link/draft/table")
+                os.rename("far/draft", "far/maps")
+            if (host, step.number) == ("b", 2):
+                os.makedirs("results/link/maps")
+                write("second", "link/maps/table")
+            if (host, step.number) == ("a", 3) and {has_tool}:
+                subprocess.run(["sh", "-c", "printf third > far/maps/table"], env={{}}, check=True)
+    """
+    result = launch(body).finish()
+    assert result.status == has_tool, result.stderr
+    versions = {path.read_text() for path in lab.work.glob("results/link/maps/*table")}
+    assert versions == ({"second", "third"} if has_tool else {"second"})
 
 
 def test_a_file_that_stays_open_replaces_what_was_written_before_its_opening(lab, launch):
@@ -199,7 +258,9 @@ def test_a_file_that_stays_open_replaces_what_was_written_before_its_opening(lab
     assert names_in(lab.work / "results") == ["table"]
 
 
-def test_hosts_may_take_turns_at_one_name_in_every_superstep(lab, launch):
+@pytest.mark.parametrize("sharing", ["", "a", "bc"])
+def test_hosts_may_take_turns_at_one_name_in_every_superstep(lab, launch, sharing):
+    share_results(lab, lab.work, *map(lab.disk, sharing))
     body = """
         for step in job.supersteps(600):
             if step.number % 3 == job.rank:
@@ -300,17 +361,29 @@ def test_a_program_that_empties_the_folder_does_not_see_the_books(lab, launch, w
     assert files == {f"{when}-{host}": when for when in ("early", "late") for host in "abc"}
 
 
-@pytest.mark.xfail(strict=True, reason="the stays of the first run go with the launcher's folder")
-def test_a_resumed_program_may_remove_the_launchers_own_folder(lab, launch):
-    body = """
+@pytest.mark.parametrize(
+    "removal, status",
+    [
+        ("shutil.rmtree(folder)", 0),
+        ("subprocess.run(['rm', '-r', folder], check=True)", 0),
+        ("os.rename(folder, folder + '.old')", 0),
+        ("subprocess.run(['mv', folder, folder + '.old'], env={}, check=True)", 1),
+    ],
+    ids=["rmtree", "rm", "rename", "somebody else"],
+)
+def test_a_resumed_program_may_remove_the_launchers_own_folder(lab, launch, removal, status):
+    body = f"""
         import shutil
         for step in job.supersteps(100000):
             if step.observe(lambda: os.path.exists(SHARED + "/empty")):
                 break
             time.sleep(0.05)
         for step in job.once():
-            shutil.rmtree(folder := os.path.realpath("results"))
-            os.mkdir(folder)
+            if host == "a":
+                folder = os.path.realpath("results")
+                {removal}
+                os.mkdir(folder)
+        for step in job.once():
             write(host, host)
     """
     share_results(lab, lab.work, lab.disk("a"))
@@ -319,7 +392,9 @@ def test_a_resumed_program_may_remove_the_launchers_own_folder(lab, launch):
     os.killpg(job.launcher.pid, signal.SIGINT)
     assert job.finish().status == 75
     open_gates(lab, "empty")
-    finish(launch(body))
+    result = launch(body).finish()
+    assert result.status == status, result.stderr
+    assert names_in(lab.work / "results") == ["a", "b", "c"]
 
 
 def test_hosts_that_share_a_folder_among_themselves_fill_one_file_together(lab, launch):

@@ -17,19 +17,24 @@ struct Notice {
   POLDER_FIELDS(place, left, seals)
 };
 
+// When workers first came to the launcher's folder, by that folder's clock: for each run, pod and
+// view. A file there that has changed since may be a tool's.
+using Arrivals = std::map<std::pair<std::uint64_t, std::pair<Pod, ViewNumber>>, FileTime>;
+
 struct Batch {
   std::map<std::string, Notice> notices;  // by real path
   std::map<MachineId, Stay> stays;
+  Arrivals arrivals;
   bool is_last = false;  // of its agent, whose workers have ended
 
-  // These keep the later of two.
+  // These keep the later of two, but the earlier arrival.
   void add(const std::string& path, const Notice& notice);
   void add(const Stay& stay);
   void add(const Batch& other);
 
   // The latest for this path or for a folder on its way. Null if there is none.
   const Notice* find(std::string_view path) const;
-  POLDER_FIELDS(notices, stays, is_last)
+  POLDER_FIELDS(notices, stays, arrivals, is_last)
 };
 
 // Returns its file. Throws std::system_error.

@@ -27,8 +27,7 @@ Recorder::Recorder(asio::io_context& loop, const fs::path& directory, Instructio
       on_input_(std::move(on_input)),
       requests_(directory),
       receipts_(directory),
-      listener_(shape, self, instructions_.mode == Mode::kShared ? instructions_.site.folder : "/",
-                instructions_.mode == Mode::kCopied ? instructions_.site.folder : "") {}
+      listener_(shape, self, instructions_) {}
 
 Recorder::~Recorder() {
   (std::scoped_lock(mutex_), is_ending_ = true);
@@ -55,7 +54,7 @@ std::map<std::string, std::string> Recorder::admit(Rank rank, const Status& stat
   // A crash may swallow the first notices. Their files must still be known to be of this view.
   const ViewNumber view =
       status.pod ? status.pods.at(index(*status.pod)).view.number : ViewNumber();
-  if (manifest_ && std::exchange(posted_view_, view) != view)
+  if (instructions_.mode != Mode::kDeferred && std::exchange(posted_view_, view) != view)
     saves_.add([this] { post_notices(); });
   return variables;
 }

@@ -17,7 +17,9 @@ struct Instructions {
   Mode mode{};
   Site site;
   std::string inboxes;  // unless it is copied: holds a folder for each job, with its inbox
-  POLDER_FIELDS(mode, site, inboxes)
+  // If it is shared: a write there gets no earlier stamp than this host's time plus so much.
+  Duration clock_lead{};
+  POLDER_FIELDS(mode, site, inboxes, clock_lead)
 };
 
 void leave_instructions(const std::filesystem::path& directory, const Instructions& instructions);

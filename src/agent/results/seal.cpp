@@ -1,38 +1,86 @@
 #include "agent/results/seal.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "agent/results/block_reader.hpp"
 #include "agent/results/manifest.hpp"
+#include "os/files/paths.hpp"
 
 namespace polder::results {
 namespace {
 
-// A worker waits meanwhile.
-constexpr std::uint64_t kMostBytes = 4 * kBlockBytes;
+using std::chrono::nanoseconds;
 
-// The bytes tell two writes apart that one tick of the folder's clock has stamped alike.
-Digest seal_of(const ListedFile& file, bool with_bytes) {
-  const FileStamp& stamp = file.stamp;
-  const Digest start =
-      with_bytes ? digest_of_start(file.real, std::min(stamp.size, kMostBytes)).value_or(Digest())
-                 : Digest();
-  const auto modified = static_cast<std::uint64_t>(stamp.modified.time_since_epoch().count());
-  const std::array parts{stamp.inode, stamp.size, modified, start[0], start[1]};
+constexpr nanoseconds kDigestTimeOfAByte{1};
+
+Digest seal_with(const FileStamp& stamp, FileTime time, const Digest& digest) {
+  const auto count = static_cast<std::uint64_t>(time.time_since_epoch().count());
+  const std::array parts{stamp.inode, stamp.size, count, digest[0], digest[1]};
   return digest_of(std::as_bytes(std::span(parts)));
 }
 
+// No tool can set that time, but two writes in one tick of the folder's clock get the same.
+Digest seal_by_stamp(const FileStamp& stamp) { return seal_with(stamp, stamp.changed, {1, 1}); }
+
+// A worker waits meanwhile, so it reads a file only if that is quicker than waiting out the tick.
+class Sealer {
+ public:
+  explicit Sealer(const Site& site) : site_(site) {}
+
+  Seals seal(const std::string& path) {
+    Seals seals{Digest()};
+    for (const ListedFile& file : files_of(path))
+      seals.insert(seal(file, lies_in(file.real, path)));
+    return seals;
+  }
+
+  void await_tick() const { std::this_thread::sleep_until(next_tick_); }
+
+ private:
+  // A folder elsewhere may be vast. It counts only as far as links in the collected one lead there.
+  std::vector<ListedFile> files_of(const std::string& path) {
+    if (!stamp_of(path).value_or(FileStamp()).is_folder() || lies_within(path, site_.folder))
+      return list_results({.folder = path}).files;
+    if (!collected_) collected_ = list_results(site_);
+    const auto is_below = [&](const std::string& other) { return lies_in(other, path); };
+    std::vector<ListedFile> files;
+    std::ranges::copy_if(collected_->files, std::back_inserter(files), [&](const ListedFile& file) {
+      return is_below(file.real) || std::ranges::any_of(file.links, is_below);
+    });
+    return files;
+  }
+
+  // What was only linked may be terabytes of inputs.
+  Digest seal(const ListedFile& file, bool was_written) {
+    const nanoseconds tick = tick_of(file.stamp.changed);
+    const bool is_small = file.stamp.size * kDigestTimeOfAByte < tick;
+    if (was_written && (is_small || !make_stores_stamp(file.real)))
+      return seal_of(file.stamp, digest_of_start(file.real, file.stamp.size).value_or(Digest()));
+    next_tick_ = std::max(next_tick_, Time::clock::now() + tick);
+    return seal_by_stamp(file.stamp);
+  }
+
+  const Site& site_;
+  std::optional<Listing> collected_;
+  Time next_tick_;
+};
+
 }  // namespace
 
-Seals seal(const std::filesystem::path& path) {
-  Seals seals{Digest()};
-  for (const ListedFile& file : list_results({.folder = path}).files)
-    seals.insert(seal_of(file, !is_at_rest(file.stamp.changed)));
-  return seals;
+void seal(Batch& batch, const Site& site) {
+  Sealer sealer(site);
+  for (auto& [path, notice] : batch.notices) notice.seals = sealer.seal(path);
+  sealer.await_tick();
 }
 
-bool is_sealed_by(const ListedFile& file, const Seals& seals) {
-  return seals.contains(seal_of(file, false)) || seals.contains(seal_of(file, true));
+// A new name or mode leaves it whole.
+Digest seal_of(const FileStamp& stamp, const Digest& digest) {
+  return seal_with(stamp, stamp.modified, digest);
+}
+
+bool is_sealed_by(const FileStamp& stamp, const Digest& digest, const Seals& seals) {
+  return seals.contains(seal_of(stamp, digest)) || seals.contains(seal_by_stamp(stamp));
 }
 
 }  // namespace polder::results

@@ -1,5 +1,5 @@
-// What a file held when its writer left the position at which it was heard. A notice explains those
-// bytes and no others: see journal/results-by-position.md.
+// What a file held when its writer left the position at which it was heard. A position holds for
+// sealed bytes and no others: see journal/results-by-position.md.
 #pragma once
 
 #include <set>
@@ -9,11 +9,17 @@
 
 namespace polder::results {
 
+struct Batch;
+struct Site;
+
 using Seals = std::set<Digest>;
 
-// Of the file, or of all files in the folder, that the path leads to. Never empty.
-Seals seal(const std::filesystem::path& path);
+// Gives each notice the seals of the files that it stands for, and leaves none without. Any change
+// after the return breaks the file's seal.
+void seal(Batch& batch, const Site& site);
 
-bool is_sealed_by(const ListedFile& file, const Seals& seals);
+// `digest` is of all the file's bytes.
+Digest seal_of(const FileStamp& stamp, const Digest& digest);
+bool is_sealed_by(const FileStamp& stamp, const Digest& digest, const Seals& seals);
 
 }  // namespace polder::results

@@ -32,9 +32,11 @@ struct Stay {
   std::vector<Span> spans;
   bool is_over = false;
   std::set<std::uint64_t> ancestors;  // of that run
+  bool has_removed_books = false;     // a worker has, with the launcher's folder
 
   bool operator==(const Stay&) const = default;
-  POLDER_FIELDS(machine, edition, host, run, pod, view, spans, is_over, ancestors)
+  POLDER_FIELDS(machine, edition, host, run, pod, view, spans, is_over, ancestors,
+                has_removed_books)
 };
 
 }  // namespace polder::results

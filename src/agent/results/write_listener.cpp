@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "agent/results/books.hpp"
 #include "os/files/paths.hpp"
 
 namespace polder::results {
@@ -15,6 +16,7 @@ namespace {
 
 using write_notice::Header;
 using write_notice::Page;
+using Mode = Instructions::Mode;
 
 static_assert(write_notice::kMostLevels >= kMaxDepth);
 
@@ -26,11 +28,11 @@ std::string path_of(const Descriptor& own) {
 
 }  // namespace
 
-WriteListener::WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder,
-                             std::filesystem::path sealed)
+WriteListener::WriteListener(Shape shape, const Member& self, const Instructions& instructions)
     : shape_(std::move(shape)),
-      folder_(std::filesystem::weakly_canonical(folder)),
-      sealed_(std::move(sealed)),
+      instructions_(instructions),
+      folder_(std::filesystem::weakly_canonical(
+          instructions.mode == Mode::kShared ? instructions.site.folder : "/")),
       stay_{.machine = self.id, .host = self.domain} {
   checked(::fcntl(pipe_.reading.get(), F_SETFL, O_NONBLOCK), "cannot listen to workers");
   ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
@@ -45,8 +47,13 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status&
   if (std::exchange(stay_.view, own.view.number) != own.view.number) workers_.clear();
   stay_.run = status.run;
   stay_.pod = pod;
+  if (instructions_.mode == Mode::kShared) {
+    arrivals_.try_emplace({stay_.run, {pod, stay_.view}},
+                          FileTime::clock::now() + instructions_.clock_lead);
+  }
 
-  Page page{.start = static_cast<std::uint32_t>(starts_.size()), .wants_seals = !sealed_.empty()};
+  Page page{.start = static_cast<std::uint32_t>(starts_.size()),
+            .wants_seals = instructions_.mode != Mode::kDeferred};
   page.show(*own.start);
   page.is_way_back = page.ordinal > 0;
   auto span = std::ranges::find_if(stay_.spans, [&](const Span& earlier) {
@@ -110,9 +117,11 @@ void WriteListener::hear(const Page& page, const std::string& path) {
   Worker* const worker = worker_of(page.start);
   if (path.empty()) {
     if (worker) worker->awaited_seal = page.seals_asked;
-  } else if (lies_in(path, folder_)) {
+  } else if (path == books_in(folder_)) {
+    stay_.has_removed_books = true;
+  } else {
     const Notice notice{place_of(page)};
-    heard_.add(path, notice);
+    if (lies_in(path, folder_)) heard_.add(path, notice);
     if (worker && page.wants_seals) worker->unsealed.add(path, notice);
   }
 }
@@ -145,13 +154,18 @@ bool WriteListener::seal_for_a_worker() {
   Batch batch = std::exchange(waiting->second.unsealed, {});
   lock.unlock();
 
-  for (auto& [path, notice] : batch.notices) {
-    const bool is_folder = stamp_of(path).value_or(FileStamp()).is_folder();
-    if (!is_folder || lies_within(path, sealed_)) notice.seals = seal(path);
-  }
+  bool has_moved_folder = false;
+  std::erase_if(batch.notices, [&](const auto& one) {
+    if (lies_in(one.first, folder_)) return false;
+    has_moved_folder |= !lies_within(one.first, folder_) &&
+                        stamp_of(one.first + '/' + instructions_.site.marker).has_value();
+    return true;
+  });
+  seal(batch, instructions_.site);
 
   lock.lock();
   heard_.add(batch);
+  stay_.has_removed_books |= has_moved_folder;
   if (const Worker* const worker = worker_of(start))
     std::ignore = ::pwrite(worker->page.get(), &number, sizeof number, offsetof(Page, seals_made));
   return true;
@@ -172,6 +186,7 @@ Batch WriteListener::take() {
   read_pipe();
   ++stay_.edition;
   if (!stay_.spans.empty()) heard_.add(stay_);
+  heard_.arrivals = arrivals_;
   heard_.is_last = stay_.is_over;
   return std::exchange(heard_, {});
 }

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "agent/results/notices.hpp"
+#include "agent/results/request_file.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "os/process/spawn.hpp"
 #include "protocol/lifecycle/link.hpp"
@@ -14,10 +14,7 @@ namespace polder::results {
 
 class WriteListener {
  public:
-  // It passes over what is written outside `folder`. It seals files if `sealed`, the collected
-  // folder, is given.
-  WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder,
-                std::filesystem::path sealed);
+  WriteListener(Shape shape, const Member& self, const Instructions& instructions);
 
   // For a worker that is about to start. Returns the variables that it needs.
   std::map<std::string, std::string> admit(Rank rank, const Status& status);
@@ -55,12 +52,13 @@ class WriteListener {
   Place place_of(const write_notice::Page& page) const;
 
   const Shape shape_;
-  const std::filesystem::path folder_;
-  const std::filesystem::path sealed_;
+  const Instructions& instructions_;
+  const std::filesystem::path folder_;  // what is written outside it is passed over
   const Pipe pipe_ = make_pipe();
 
   mutable std::mutex mutex_;  // for the rest
   Stay stay_;
+  Arrivals arrivals_;
   std::vector<Start> starts_;
   std::map<Rank, Worker> workers_;  // of the latest view
   std::string unread_;

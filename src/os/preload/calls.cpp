@@ -341,6 +341,8 @@ int rename(const char* from, const char* to) noexcept {
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
   const Redirected file(Act::kRemove, folder, path, kRemoves);
+  if (flags == AT_REMOVEDIR && is_books(path))  // `rm -r` sees them
+    polder::write_notice::tell_of_name(folder, path);
   const auto call = [&] { return POLDER_NEXT(unlinkat)(folder, file.path(), flags); };
   return unless_done_before(despite_books(folder, file.path(), call), ENOENT);
 }

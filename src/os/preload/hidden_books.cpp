@@ -59,7 +59,10 @@ bool holds_only_books(int folder, const char* path) {
   return has_no_more;
 }
 
-void remove_books(int folder, const char* path) { remove_tree(folder, books_in(path).data()); }
+void remove_books(int folder, const char* path) {
+  write_notice::tell_of_name(folder, books_in(path).data());
+  remove_tree(folder, books_in(path).data());
+}
 
 }  // namespace polder::preload
 

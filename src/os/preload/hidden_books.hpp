@@ -11,7 +11,7 @@ bool is_books(const char* name);
 
 // A relative path starts at the descriptor `folder`.
 bool holds_only_books(int folder, const char* path);  // leaves errno alone
-void remove_books(int folder, const char* path);
+void remove_books(int folder, const char* path);      // and tells the agent
 
 // For a call that wants no entry in the folder at `path`. An agent may be writing new books.
 int despite_books(int folder, const char* path, const auto& call) {

@@ -49,9 +49,9 @@ void remove_stale_link(const fs::path& folder, const fs::path& name, const FileP
   if (fs::is_symlink(link)) throw std::runtime_error("cannot replace the link " + link.string());
 }
 
-// Under a second name, so that its own is never empty.
-fs::path keep_aside(const fs::path& file, std::string_view why) {
-  const std::string name = file.filename().string().substr(0, kLongestKeptName);
+// Gives the file a second name, made from `result`, so that its own is never empty.
+fs::path keep_aside(const fs::path& file, const fs::path& result, std::string_view why) {
+  const std::string name = result.filename().string().substr(0, kLongestKeptName);
   for (unsigned number = 1;; ++number) {
     fs::path aside = file.parent_path() / fmt::format(".polder-{}-{}-{}", why, number, name);
     std::error_code error;
@@ -63,16 +63,32 @@ fs::path keep_aside(const fs::path& file, std::string_view why) {
   }
 }
 
+// A rival that was written in place keeps the name: the program may have it open, and its seal may
+// still be on the way. The draft, which is the winner so far, is then kept beside it.
+bool yield_to_rival(NameSlot& slot, const fs::path& draft) {
+  std::vector<Version>& leaders = slot.history.leaders;
+  const auto rival = std::ranges::find(leaders, Version::kInPlace, &Version::folder);
+  if (rival == leaders.end() || rival->digest != slot.file ||
+      slot.history.judge(slot.file) != Finding::kRival) {
+    return false;
+  }
+  std::string& kept_as = std::ranges::find(leaders, *slot.history.winner())->kept_as;
+  if (kept_as.empty()) kept_as = keep_aside(draft, slot.path, "raced").filename();
+  std::rotate(leaders.begin(), rival, rival + 1);
+  return true;
+}
+
 // Returns the digest of the file if that is dropped.
 std::optional<Digest> make_room(NameSlot& slot) {
   const Finding finding = slot.history.judge(slot.file);
-  slot.history.has_displaced = finding == Finding::kForeign;
   if (finding == Finding::kRival) {
     const auto rival = std::ranges::find(slot.history.leaders, *slot.file, &Version::digest);
-    if (rival->kept_as.empty()) rival->kept_as = keep_aside(slot.path, "raced").filename();
+    if (rival->kept_as.empty())
+      rival->kept_as = keep_aside(slot.path, slot.path, "raced").filename();
   } else if (finding == Finding::kEditedStale) {
     terminal().say(fmt::format("the job has written {} again. What was there is kept as {}",
-                               slot.path.string(), keep_aside(slot.path, "replaced").string()));
+                               slot.path.string(),
+                               keep_aside(slot.path, slot.path, "replaced").string()));
     return std::nullopt;
   }
   return slot.file;
@@ -126,6 +142,7 @@ bool FileReceiver::wants(const LauncherManifest& manifest, const Offer::Item& it
   manifest.change(item.name, [&](NameSlot& slot) {
     if (slot.history.leaders.empty() && item.version.state == results::Entry::State::kRemoved)
       return;
+    manifest.adopt_unheard(slot, item.version);
     is_wanted = manifest.with(slot.history, item.version).wants(item.version, slot.file);
     if (!is_wanted) manifest.add(slot, item.version);
   });
@@ -228,11 +245,16 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
   const LauncherManifest manifest(folder_, part.job);
   manifest.enter_inbox();
   manifest.change(part.name, [&](NameSlot& slot) {
+    manifest.adopt_unheard(slot, version);
     const bool is_wanted = manifest.with(slot.history, version).wants(version, slot.file);
     manifest.add(slot, version);
-    if (!is_wanted) return;
+    if (!is_wanted || yield_to_rival(slot, draft_)) return;
     const std::optional<Digest> dropped = make_room(slot);
-    if (slot.file != version.digest) remove_stale_previews(folder_, part.name, manifest);
+    if (slot.file != version.digest) {
+      remove_stale_previews(folder_, part.name, manifest);
+      slot.history.installed =
+          results::seal_of(stamp_of(file_).value_or(FileStamp()), version.digest);
+    }
     rename_durably(draft_, slot.path);
     slot.history.note_copy(version, dropped);
     slot.file = version.digest;

@@ -39,7 +39,7 @@ struct History {
   std::optional<Digest> copied;  // the last that the name is known to have had
   std::uint32_t copied_rights = 0;
   std::vector<std::uint64_t> earlier;  // the first halves of the digests that it had before
-  bool has_displaced = false;          // the copy took the place of a file that no version explains
+  Digest installed{};                  // the seal of the last copy that gave the name other bytes
   std::map<std::uint64_t, Digest> left_by;  // each run whose last version another run has replaced
   results::Place newest;  // the latest run that has written it, and each pod's latest view in that
 
@@ -57,7 +57,7 @@ struct History {
   bool wants(const Version& version, std::optional<Digest> file) const;
 
   bool operator==(const History&) const = default;
-  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced, left_by, newest)
+  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, installed, left_by, newest)
 };
 
 }  // namespace polder::remote

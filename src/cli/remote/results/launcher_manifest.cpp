@@ -20,6 +20,8 @@ using namespace results;
 // Each is a file that is read and written whole, under a lock of its own.
 constexpr std::uint64_t kBuckets = 4096;
 constexpr std::size_t kMostJobsOfAName = 4;
+constexpr const char* kArrivalsFile = "arrivals";
+constexpr const char* kOwnHost = "this machine";
 
 struct Name {
   std::vector<History> histories;  // the latest job's first
@@ -79,6 +81,8 @@ void LauncherManifest::change(const std::string& name,
     slot.file = stamp->is_untouched_since(known.stamp)
                     ? known.digest
                     : digest_of_start(slot.path, stamp->size).value_or(Digest());
+    slot.stamp = *stamp;
+    slot.is_rewritten = !stamp->may_have_same_bytes(known.stamp) || slot.file != known.digest;
   }
   for (Version& leader : slot.history.leaders) leader = discounted(leader);
   const std::optional<Digest> found = slot.file;
@@ -117,6 +121,7 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
     if (fs::exists(slot.path.parent_path() / kept)) {
       rename_durably(slot.path.parent_path() / kept, slot.path);
       slot.file = winner->digest;
+      slot.history.installed = seal_of(stamp_of(slot.path).value_or(FileStamp()), winner->digest);
     }
   }
   if (winner && slot.file == winner->digest && slot.history.copied != slot.file)
@@ -139,12 +144,40 @@ std::vector<std::string> LauncherManifest::names() const {
   return names;
 }
 
-void LauncherManifest::add_in_place(const std::string& name, const Place& place) const {
+void LauncherManifest::adopt_unheard(NameSlot& slot, const Version& version) const {
+  const History next = with(slot.history, version);
+  if (!slot.file || slot.file == version.digest || !next.wants(version, slot.file)) return;
+  if (!slot.is_rewritten && next.judge(slot.file) != Finding::kEditedStale) return;
+  Place place{.is_open_ended = true};
+  for (const auto& [who, time] : load<Arrivals>(directory_ / kArrivalsFile).value_or(Arrivals())) {
+    const auto& [run, view] = who;
+    if (time > slot.stamp.changed || run < version.place.run || is_abandoned(run)) continue;
+    place.run = version.place.run;  // it may be an edit too, so it does not win by a later run
+    if (run > place.run) place.views.clear();
+    if (run == place.run) place.views[view.first] = view.second;
+  }
+  if (precedes(version.place, place)) place.views.clear();  // nor by a later view
+  if (place.run != 0 && !precedes(place, version.place))
+    add(slot, {.place = place, .digest = *slot.file, .host = kOwnHost});
+}
+
+void LauncherManifest::add_in_place(const std::string& name, const Notice& notice) const {
   change(name, [&](NameSlot& slot) {
     if (!slot.file) return;
-    Version version{.place = place, .digest = *slot.file, .host = "this machine"};
-    // A copy has come between the write and its notice.
-    if (slot.history.has_displaced && slot.file == slot.history.copied) version.digest = {};
+    Version version{.place = notice.place, .digest = *slot.file, .host = kOwnHost};
+    // By another writer, whose seal has come first.
+    const auto is_explained = [&](const Version& leader) {
+      return leader.folder == Version::kInPlace && leader.digest == version.digest &&
+             !leader.place.is_open_ended && !precedes(leader.place, notice.place);
+    };
+    if (!slot.is_rewritten && std::ranges::any_of(slot.history.leaders, is_explained)) return;
+    if (seal_of(slot.stamp, version.digest) == slot.history.installed) {
+      version.digest = {};  // a copy has come between the write and its notice
+    } else {
+      version.place.is_open_ended =
+          notice.left ? notice.left->is_file() && !slot.stamp.may_have_same_bytes(*notice.left)
+                      : !is_sealed_by(slot.stamp, version.digest, notice.seals);
+    }
     add(slot, version);
   });
 }
@@ -154,13 +187,16 @@ void LauncherManifest::enter_inbox() const {
   if (posted_in(inbox).empty()) return;
   const Descriptor lock = await_lock(names_, kBuckets);
   const std::vector<fs::path> files = posted_in(inbox);
-  const Batch batch = read_batches(files);
+  Batch batch = read_batches(files);
+  const Arrivals known = load<Arrivals>(directory_ / kArrivalsFile).value_or(Arrivals());
+  batch.add(Batch{.arrivals = known});
+  if (batch.arrivals != known) store(directory_ / kArrivalsFile, batch.arrivals);
   const fs::path top = fs::canonical(folder_);
   for (const auto& [path, notice] : batch.notices) {
     if (!lies_in(path, top)) continue;
     for (const ListedFile& file : list_results({.folder = path}).files) {
       const fs::path whole = file.name.empty() ? fs::path(path) : fs::path(path) / file.name;
-      add_in_place(whole.lexically_relative(top), notice.place);
+      add_in_place(whole.lexically_relative(top), notice);
     }
   }
   for (const auto& [machine, stay] : batch.stays) add(stay);

@@ -21,6 +21,8 @@ struct NameSlot {
   std::filesystem::path path;
   History history;
   std::optional<Digest> file;  // of what is there
+  FileStamp stamp;             // as it was found
+  bool is_rewritten = false;   // since any job last noted it
 };
 
 class LauncherManifest {
@@ -34,6 +36,10 @@ class LauncherManifest {
   void change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
   void add(NameSlot& slot, const Version& version) const;
   History with(History history, const Version& version) const;  // as `add` would leave it
+
+  // Before that version is added. If it would replace a file that may have been written unheard on
+  // a host that shares the folder, that file becomes an open-ended version.
+  void adopt_unheard(NameSlot& slot, const Version& version) const;
 
   bool has(const std::string& name) const;  // a version that the job has not removed
   std::vector<std::string> names() const;
@@ -49,7 +55,7 @@ class LauncherManifest {
 
  private:
   Version discounted(Version version) const;
-  void add_in_place(const std::string& name, const results::Place& place) const;
+  void add_in_place(const std::string& name, const results::Notice& notice) const;
 
   std::filesystem::path folder_;
   JobRun job_;

@@ -15,10 +15,12 @@ namespace {
 namespace fs = std::filesystem;
 using namespace results;
 
-constexpr const char* kLaunchFile = ".polder-collecting";  // in --dir
+constexpr const char* kLaunchFile = ".polder-collecting";      // in --dir
+constexpr const char* kStaysFile = ".polder-collected-stays";  // there too
 constexpr const char* kWaiverFile = "do-without";
 
 using Launch = std::pair<std::string, JobRun>;
+using FoundStays = std::pair<std::string, std::vector<Stay>>;  // after the manifest's directory
 
 // Each has an empty file for each run.
 std::vector<fs::path> lists_of_runs(const fs::path& directory, const fs::path& archive,
@@ -45,6 +47,20 @@ std::set<std::uint64_t> chain_of(const std::vector<Stay>& stays, const LauncherM
     if (stay.run == last) chain.insert(stay.ancestors.begin(), stay.ancestors.end());
   }
   return chain;
+}
+
+// A program that removes the launcher's folder has no more use for what was in it, so the stays
+// that the last launch found there still count. If anybody else removes it, their loss must show.
+void restore_stays(const fs::path& directory, const LauncherManifest& manifest) {
+  const auto found = load<FoundStays>(directory / kStaysFile);
+  if (!found || found->first != manifest.directory()) return;
+  std::set<MachineId> earlier;
+  for (const Stay& stay : found->second) earlier.insert(stay.machine);
+  const auto has_removed_them = [&](const Stay& stay) {
+    return stay.has_removed_books && !earlier.contains(stay.machine);
+  };
+  if (std::ranges::none_of(manifest.stays(), has_removed_them)) return;
+  for (const Stay& stay : found->second) manifest.add(stay);
 }
 
 std::string first_of(const std::set<std::string>& names, const fs::path& folder) {
@@ -77,6 +93,19 @@ LauncherResults::LauncherResults(const RunOptions& options, std::string launch)
     : options_(options), launch_(std::move(launch)) {
   forget_old_entries(LauncherManifest::jobs_in(options.collect));
   from_0_3::import_copies(options.directory, options.collect);
+  keep_stays();
+}
+
+void LauncherResults::keep_stays() const try {
+  const std::optional<Launch> last = load<Launch>(options_.directory / kLaunchFile);
+  if (!last) return;
+  const LauncherManifest manifest(options_.collect, last->second);
+  if (runs_apart(last->second, manifest.stays()).empty()) return;
+  manifest.enter_inbox();
+  restore_stays(options_.directory, manifest);
+  store(options_.directory / kStaysFile, FoundStays{manifest.directory(), manifest.stays()});
+} catch (const std::runtime_error&) {
+  ::unlink((options_.directory / kStaysFile).c_str());  // at worst, their hosts seem to owe files
 }
 
 void LauncherResults::follow(const JobStatus& status) try {
@@ -89,15 +118,16 @@ void LauncherResults::follow(const JobStatus& status) try {
   return;  // most stand-ins hear it from their agents
 }
 
-std::set<std::uint64_t> LauncherResults::runs_apart(const std::vector<Stay>& stays) const {
+std::set<std::uint64_t> LauncherResults::runs_apart(JobRun job,
+                                                    const std::vector<Stay>& stays) const {
   std::set<std::uint64_t> runs;
   for (const fs::path& list :
-       lists_of_runs(options_.directory, options_.archive, options_.collect, job_.value().job)) {
+       lists_of_runs(options_.directory, options_.archive, options_.collect, job.job)) {
     for (const fs::path& run : posted_in(list))
       runs.insert(std::strtoull(run.filename().c_str(), nullptr, 16));
   }
   for (const Stay& stay : stays) runs.insert(stay.run);
-  const LauncherManifest manifest(options_.collect, *job_);
+  const LauncherManifest manifest(options_.collect, job);
   std::erase_if(runs, [&](std::uint64_t run) { return run == 0 || manifest.is_abandoned(run); });
   return runs;
 }
@@ -107,8 +137,9 @@ std::string LauncherResults::find_fault() const try {
   const fs::path& folder = options_.collect;
   const LauncherManifest manifest(folder, *job_);
   // Before the stays of the hosts that share the folder are entered.
-  const std::set<std::uint64_t> runs = runs_apart(manifest.stays());
+  const std::set<std::uint64_t> runs = runs_apart(*job_, manifest.stays());
   if (!runs.empty()) manifest.enter_inbox();
+  restore_stays(options_.directory, manifest);
   const std::vector<Stay> stays = manifest.stays();
   std::set<std::string> owing = hosts_that_owe(Shape::parse(options_.shape), runs, stays);
   owing.merge(from_0_3::hosts_in_debt(options_.directory, folder, job_->job, stays));
@@ -165,7 +196,8 @@ void LauncherResults::remove_interim_folders() const try {
     if (is_interim(folder, entry.filename())) fs::remove_all(entry);
   }
   // A job that has only ever written straight into the folder leaves no books there.
-  if (!runs_apart(manifest.stays()).empty() || fs::exists(manifest.directory() / "stays")) return;
+  if (!runs_apart(*job_, manifest.stays()).empty() || fs::exists(manifest.directory() / "stays"))
+    return;
   fs::remove_all(manifest.directory());
   std::error_code not_empty;
   for (const fs::path& outer : {LauncherManifest::jobs_in(folder), books_in(folder)})

@@ -22,7 +22,8 @@ class LauncherResults {
   void remove_interim_folders() const;
 
  private:
-  std::set<std::uint64_t> runs_apart(const std::vector<results::Stay>& stays) const;
+  void keep_stays() const;  // in --dir, since the program may remove the collected folder
+  std::set<std::uint64_t> runs_apart(JobRun job, const std::vector<results::Stay>& stays) const;
 
   const RunOptions& options_;
   std::string launch_;

@@ -72,7 +72,7 @@ are written throughout, the root and two more machines hold two minutes of that,
 ## What is left
 
 - A value that made the job fail can be replayed, if a line was printed after it. `--accept-changed-inputs` observes afresh.
-- The log is as safe as seat 0's job save, and no safer. If all three disks are gone and a former holder's shorter log is there, no record may tell of the last half second's lines, or of Zarr writes.
+- The log is as safe as seat 0's job save, and no safer. If all three disks are gone and a former holder's shorter log is there, no record may tell of the last second's lines and Zarr writes.
 - Files that a program writes by itself, such as the flood's live tables, are not covered.
 
 ## What the simulator found
@@ -88,7 +88,7 @@ The same mistake is the first row of the table in [observed-values.md](observed-
 [An independent check](fault-campaigns.md#after-the-chain-of-records-and-the-cause-log) found two resumes that contradicted printed lines with no notice, and one that repeated all lines since the job save.
 They had two causes. Between job saves only the root recorded the mark, and it also holds the log, so both went back together. And the planner passed over a log that no record named.
 
-`has_shown_more_than` in `first_mark.cpp` now decides whether the log at hand explains all output. It does not if:
+The first fix had three cases in which the log at hand does not explain all output:
 
 - A record has a later line than the log. The voters now record the mark too, at most every 250 ms. They are at most 15 at any size, and a resume needs most of them.
 - The last run needed a log although it was handed no values, and only its parent's log is here. That holds for Zarr writes too, which have no mark.
@@ -113,5 +113,19 @@ On six machines, one run each:
 The first draft let the voters record every mark. But lines that the root keeps for an absent launcher count as printed, and with its disk lost they would no longer have come again.
 So once a run has kept a line without an archive, the voters record the mark only when they write a record anyway, as all machines did before.
 
-Still open, with an expected failure in `tests/cli/test_causes.py`: restore an old backup, run it, and copy a newer backup over that. The forgotten run's number is then no higher than the record's.
-So its log looks like one that a failed start has left on a spare, and to heed those would give up sound replays. A log that named its parent and what it had shown could tell them apart.
+### One mark for all output
+
+Those cases left two holes, since each inferred what no disk said. Zarr writes had no mark, so holders that were restored from a run whose values had been handed on looked whole.
+And a log counted as forgotten only if its run's number was above the record's. A backup that is copied over another, which was restored and run, has the same number.
+
+Now the disks say it. A log names its **author**, the last run that added to it. Its **mark** is the author and the log's length. The root's decisions carry the mark of what all holders
+have synced, and the root and the voters record it as `output.causes`, at the pace of the mark of lines. A resume is like the last run only if its history accounts for all that any disk tells of:
+
+- the log at hand reaches the recorded mark (`falls_short`), and
+- every log with values beyond the save has an author in that history (`rival_authors`). A failed start only copies its parent's log, so it has the parent as author and is no rival.
+
+A run that differs lists the rivals that it has seen, so each is told of once. Three more things follow from the rule. Voters record this mark also while lines are only kept, and leave the mark of lines as it was.
+An unprotected job marks its Zarr writes, and not only its lines. And the special case for a run that began from a halt is gone.
+
+Making output wait for the voters' records would close the last second too. It would put up to 15 more disks and a trip through the leaders' tree before each line and frame, to guard against
+a backup of three disks that was made in that very second. We left it, and the manual says so.

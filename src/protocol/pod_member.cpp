@@ -440,19 +440,26 @@ DiskRecord PodMember::record() const {
   return record;
 }
 
-// The mark of what is printed moves with every round, so it is written only when it matters, and
-// never faster than the disk takes it: saves would queue behind the marks. The voters write it too,
-// since a resume has most of their disks, and may lack the root's. But lines that only that disk
-// has must then be printed again.
+// The marks of what is shown move with every round, so they are written only when it matters, and
+// never faster than the disk takes them: saves would queue behind the marks. The voters write them
+// too, since a resume has most of their disks, and may lack the root's. But lines that only that
+// disk has must then be printed again.
 void PodMember::keep_record() {
-  const JobDecisions& decisions = context_.decisions;
-  const auto is_mark_due = [&] {
-    return decisions.last_line > disk_recorder_.record().value().last_line &&
-           (is_root() || (context_.votes() && !decisions.has_kept_lines)) &&
-           !disk_recorder_.is_writing_a_mark() &&
-           recording_.allows(context_.now, is_root() ? kPatience : kGapBetweenVotersMarks);
-  };
-  if (disk_recorder_.is_behind() || is_mark_due()) disk_recorder_.write(record());
+  if (disk_recorder_.is_behind()) return disk_recorder_.write(record());
+  const DiskRecord& last = disk_recorder_.record().value();
+  const bool marks_lines = is_root() || !context_.decisions.has_kept_lines;
+  const bool has_news = disk_recorder_.lacks_mark_of_causes() ||
+                        (marks_lines && context_.decisions.last_line > last.last_line);
+  if (!has_news || !(is_root() || context_.votes()) || disk_recorder_.is_writing_a_mark() ||
+      !recording_.allows(context_.now, is_root() ? kPatience : kGapBetweenVotersMarks))
+    return;
+  DiskRecord next = record();
+  if (!marks_lines) {
+    next.printed = last.printed;
+    next.last_line = last.last_line;
+    next.printed_bytes = last.printed_bytes;
+  }
+  disk_recorder_.write(std::move(next));
 }
 
 void PodMember::stop_workers() {

@@ -1,8 +1,10 @@
 """No line is printed before the values that it rests on are on disk, and a resume replays them."""
 
+import re
 import shutil
 
 import pytest
+import zarr
 
 from cli.halting import interrupt_twice, slow_disks
 from local_cluster import run, wait_until
@@ -183,7 +185,6 @@ def test_a_resume_says_once_that_a_backup_was_copied_over_later_runs(dice, tmp_p
     check_one_story(restored.stdout, last.stdout)
 
 
-@pytest.mark.xfail(strict=True, reason="a log beside as late a record passes for a leftover")
 def test_a_resume_says_so_if_a_backup_was_copied_over_another_restored_one(dice, tmp_path):
     folder = cut_at(dice, 3).directory
     copy_over(folder, tmp_path / "older")
@@ -192,6 +193,57 @@ def test_a_resume_says_so_if_a_backup_was_copied_over_another_restored_one(dice,
     cut_at(dice, 9)
     copy_over(tmp_path / "newer", folder)
     assert REPLACES in cut_at(dice, 12).stderr
+
+
+def mark_of_causes_on(disk):
+    """The length of the log, which is the first string of 20 digits after the entry's name."""
+    record = disk / "record"
+    mark = record.exists() and re.search(rb"(?s)output\.causes.*?(\d{20})", record.read_bytes())
+    return int(mark[1]) if mark else 0
+
+
+def test_a_resume_drops_frames_whose_values_the_restored_holders_lack(
+    start_job, tmp_path, monkeypatch
+):
+    body = """
+        import os, time
+        a = job.array("a", 8, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", ["time", "x"])
+        for epoch in job.supersteps(3):
+            while os.path.exists(f"gate-{epoch.number}"):
+                open(f"arrived-{epoch.number}-{job.rank}", "w").close()
+                time.sleep(0.01)
+            if epoch.observe(lambda: os.path.exists("gate-2")):
+                output.write()
+    """
+    monkeypatch.chdir(tmp_path)
+    disks = [tmp_path / f"job/m{number}" for number in range(6)]
+    command = script(tmp_path, body)
+
+    def start():
+        return start_job(UNSAVED, *command, directory=tmp_path / "job", env=PYTHON_ENV)
+
+    def cut_after_frame(number):
+        before = max(map(mark_of_causes_on, disks))
+        job = start()
+        wait_until((tmp_path / f"arrived-{number}-0").exists, "the frame")
+        wait_until(lambda: min(map(mark_of_causes_on, disks)) > before, "its mark")
+        job.kill()
+        (tmp_path / f"gate-{number}").unlink()
+        assert len(zarr.load("out.zarr/a")) == number
+
+    for gate in "gate-1", "gate-2":
+        (tmp_path / gate).touch()
+    cut_after_frame(1)
+    copy_over(tmp_path / "job", tmp_path / "backup")
+    cut_after_frame(2)
+    for disk in disks:
+        if (disk / ".polder-causes").exists():
+            shutil.rmtree(disk)
+            (tmp_path / "backup" / disk.name).rename(disk)
+    last = start().finish()
+    assert last.status == 0 and REPLACES in last.stderr, last.stderr
+    assert not (tmp_path / "out.zarr/a/.zarray").exists()
 
 
 def test_lines_wait_for_the_disks_and_steps_do_not(dice, tmp_path):

@@ -417,6 +417,26 @@ def kept_lines(disk):
     return (disk / "output").read_text()[printed:kept].split()
 
 
+def test_kept_lines_come_again_if_the_disk_of_the_root_is_lost(lab, ssh, launch, ticker):
+    first = launch("--save-every", "job=5000")
+    root = next(one["host"] for one in first.wait_for_superstep(3)["machines"] if one["root"])
+    lose_launcher(first)
+    disk = lab.disk(root) / "job/disk0"
+    wait_until(lambda: kept_lines(disk), "kept lines", 30)
+    at_first = len(kept_lines(disk))
+    wait_until(lambda: len(kept_lines(disk)) > 1.1 * at_first, "more, of which the voters hear")
+    for host in "abc":
+        lab.power_off(host)
+    shutil.rmtree(lab.disk(root) / "job")
+    for host in "abc":
+        lab.power_on(host)
+        ssh.serve(host)
+    ticker.release()
+    again = launch().finish()
+    lines = list(dict.fromkeys((first.stdout + again.stdout).split()))
+    assert (again.status, lines) == (0, ticker.LINES)
+
+
 def test_a_new_job_on_one_host_does_not_print_the_lines_of_an_unsaved_one(
     lab, launch, start_job, ticker
 ):

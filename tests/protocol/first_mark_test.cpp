@@ -17,7 +17,7 @@ Position after(std::uint64_t supersteps) {
 class FirstMark : public testing::Test {
  protected:
   static CauseLog log_to(std::uint64_t round, std::uint64_t run = kRun) {
-    CauseLog log{kJob, run, Round{round}};
+    CauseLog log{kJob, run, Round{round}, {}, run};
     log.pods[Pod{0}].until = after(round).ordinal();
     for (std::uint64_t step = 20; step < round; ++step) log.pods[Pod{0}].add({}, after(step), "x");
     return log.outline();
@@ -48,7 +48,8 @@ class FirstMark : public testing::Test {
                    .seat_count = kSeats,
                    .observes = true,
                    .needs_causes = true,
-                   .last_line = Round{34}};
+                   .last_line = Round{34},
+                   .entries = {{kShownCausesEntry, log_to(34).extent().mark()}}};
   std::vector<Volunteer> disks_;
 };
 
@@ -68,30 +69,45 @@ TEST_F(FirstMark, MayDifferIfNoLogReachesTheLastLine) {
 }
 
 TEST_F(FirstMark, TakesNoLogOfAnotherHistory) {
+  last_.entries[kShownCausesEntry].version = kRun - 1;
   offer(log_to(36, kRun - 1));
   expect_to_begin_afresh(choose());
   last_.link.followed[kRun - 1] = {Superstep{20}, true};
   EXPECT_FALSE(choose().may_differ);
 }
 
-TEST_F(FirstMark, MayDifferIfARunThatWasHandedNoValuesHasLostItsLog) {
+TEST_F(FirstMark, MayDifferIfNoLogReachesTheLastZarrWrite) {
   last_.printed = last_.last_line = Round{20};
   last_.link.followed[kRun - 1] = {Superstep{20}, true};
-  offer(log_to(20, kRun - 1));
-  expect_to_begin_afresh(choose());
-  offer(log_to(20));
+  for (const CauseLog& log : {log_to(20, kRun - 1), log_to(36, kRun - 1), log_to(33)}) {
+    offer(log);
+    expect_to_begin_afresh(choose());
+  }
+  offer(log_to(34));
   EXPECT_FALSE(choose().may_differ);
 }
 
-TEST_F(FirstMark, MayDifferEvenAfterAStopIfOnlyALogTellsOfALaterRun) {
+TEST_F(FirstMark, SaysOnceThatItDiffersFromAnotherHistoryWhateverItsNumber) {
   last_.printed = last_.last_line = Round{20};
   last_.was_stopped = true;
-  const std::uint64_t later = run_after(kRun, 1);
-  offer(log_to(20));
-  offer(log_to(36, later));
-  expect_to_begin_afresh(choose());
-  disks_.back().record = {.job = kJob, .run = later};
+  last_.needs_causes = false;
+  for (const std::uint64_t rival : {kRun - 1, run_after(kRun, 1)}) {
+    offer(log_to(36, rival));
+    expect_to_begin_afresh(choose());
+    last_.entries = choose().entries;
+    EXPECT_FALSE(choose().may_differ);
+  }
+}
+
+TEST_F(FirstMark, JudgesTheLogOfAFailedStartByWhoObservedItsValues) {
+  offer(log_to(36));
+  CauseLog copy = log_to(36, run_after(kRun, 1));
+  copy.author = kRun;
+  offer(copy);
   EXPECT_FALSE(choose().may_differ);
+  copy.author = kRun + 1;
+  offer(copy);
+  expect_to_begin_afresh(choose());
 }
 
 TEST_F(FirstMark, TakesNoLogFromBeforeAChange) {

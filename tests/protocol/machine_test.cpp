@@ -645,6 +645,20 @@ TEST_F(OneMachine, RecordsTheMarkAsAVoterUnlessLinesAreOnlyOnTheDiskOfTheRoot) {
   }
 }
 
+TEST_F(OneMachine, RecordsTheMarkOfCausesAsAVoterAlsoWhileLinesAreKept) {
+  join(3);
+  JobDecisions decisions{.voters = {{2, 0, 1}, {machine(3).id}}, .needs_causes = true};
+  hear(0, Bulletin{{}, decisions});
+  take(input::RecordWritten{did<effect::WriteRecord>().value().record});
+  decisions.printed = decisions.last_line = Round{5};
+  decisions.has_kept_lines = true;
+  decisions.shown_causes = {1, "5"};
+  hear(0, Bulletin{{}, decisions});
+  const DiskRecord record = did<effect::WriteRecord>().value().record;
+  EXPECT_EQ(record.entries.at(kShownCausesEntry), decisions.shown_causes);
+  EXPECT_EQ(std::max(record.printed, record.last_line), Round{});
+}
+
 TEST_F(OneMachine, StaysForThePlanIfItIsDrainedAfterOfferingASave) {
   for (const bool has_files : {false, true}) {
     machine_.emplace(Settings{.shape = Shape::parse("2x3"), .machines = 6},

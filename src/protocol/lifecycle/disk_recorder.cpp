@@ -37,6 +37,8 @@ DiskRecord DiskRecorder::draft() const {
                    .printed_bytes = decisions.printed_bytes,
                    .was_stopped = decisions.stopping,
                    .entries = context_.entries};
+  if (decisions.needs_causes)
+    take_newer(draft.entries, {{kShownCausesEntry, decisions.shown_causes}});
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.
@@ -48,6 +50,7 @@ DiskRecord DiskRecorder::draft() const {
       draft.needs_causes = draft.needs_causes || record_->needs_causes;
       draft.last_line = std::max(draft.last_line, record_->last_line);
       draft.voters = std::max(draft.voters, record_->voters);
+      take_newer(draft.entries, record_->entries);
     }
   }
   if (draft.job_save <= plan.superstep) draft.saved_with = plan.saved_with;
@@ -57,14 +60,26 @@ DiskRecord DiskRecorder::draft() const {
 
 bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
+  const auto is_unrecorded = [&](const auto& entry) {
+    const auto found = record_->entries.find(entry.first);
+    return found == record_->entries.end() || found->second < entry.second;
+  };
   return !is_of_this_job() || record_->run != context_.plan->run ||
          decisions.secured > record_->job_save || decisions.voters > record_->voters ||
-         context_.entries != record_->entries || (decisions.stopping && !record_->was_stopped) ||
+         std::ranges::any_of(context_.entries, is_unrecorded) ||
+         (decisions.stopping && !record_->was_stopped) ||
          (decisions.needs_causes && !record_->needs_causes);
 }
 
 bool DiskRecorder::is_writing_a_mark() const {
-  return record_ && (!synced_ || synced_->printed < record_->printed);
+  return record_ &&
+         (!synced_ || synced_->printed < record_->printed || synced_->entries != record_->entries);
+}
+
+bool DiskRecorder::lacks_mark_of_causes() const {
+  const NamedEntries& entries = record_.value().entries;
+  const auto mark = entries.find(kShownCausesEntry);
+  return mark != entries.end() && mark->second < context_.decisions.shown_causes;
 }
 
 // A stop's job save counts once the archive has a record of it, so that one must tell of the stop.

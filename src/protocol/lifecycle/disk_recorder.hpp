@@ -22,7 +22,8 @@ class DiskRecorder {
   DiskRecord draft() const;
   bool is_behind()
       const;  // the record lacks this run, a job save, or anything else that must not wait
-  bool is_writing_a_mark() const;  // of printed lines
+  bool is_writing_a_mark() const;  // of printed lines, or of their causes
+  bool lacks_mark_of_causes() const;
 
   void write(DiskRecord record);
   void note_written(input::RecordWritten written);

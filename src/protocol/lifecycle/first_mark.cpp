@@ -1,11 +1,14 @@
 #include "protocol/lifecycle/first_mark.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace polder {
 namespace {
 
 // Its version is above all runs from before the last one that could differ. Their logs are void.
+// Its value names the runs of other histories whose output that one has replaced.
 constexpr const char* kAlikeSinceEntry = "output.alike_since";
 
 Round passed(const Save& save) { return save.position[kJobLevel].passed; }
@@ -14,12 +17,19 @@ Round earliest_round(const Plan& plan) {
   return passed(std::ranges::min(plan.origins, {}, passed));
 }
 
+NamedEntry entry_of(const DiskRecord& record, const char* name) {
+  return record.entries.contains(name) ? record.entries.at(name) : NamedEntry();
+}
+
+bool is_in_history(std::uint64_t run, const DiskRecord& last) {
+  return run == last.run || last.link.descends_from(run);
+}
+
 bool fits(const CauseLog& log, const DiskRecord& last, const Plan& plan) {
-  const auto alike = plan.entries.find(kAlikeSinceEntry);
   const std::uint64_t first_run =
-      std::max(plan.origin_run, alike == plan.entries.end() ? 0 : alike->second.version);
+      std::max(plan.origin_run, entry_of(last, kAlikeSinceEntry).version);
   if (log.job != plan.job || log.run < first_run) return false;
-  if (log.run != last.run && !last.link.descends_from(log.run)) return false;
+  if (!is_in_history(log.run, last)) return false;
   return log.pods.size() == plan.origins.size() &&
          std::ranges::all_of(log.pods, [&](const auto& pod) {
            return index(pod.first) < plan.origins.size() &&
@@ -27,34 +37,38 @@ bool fits(const CauseLog& log, const DiskRecord& last, const Plan& plan) {
          });
 }
 
-// A run's log begins with the last run's. Output waits for all holders, so the longest has it all.
+// A run's log begins with all that the runs before it need.
+NamedEntry reach_of(const CauseLog& log) { return {log.run, log.extent().mark().value}; }
+
+// Output waits for all holders, so the longest log has it all.
 const CauseLog* find_longest(const std::vector<Volunteer>& disks, const DiskRecord& last,
                              const Plan& plan) {
-  const auto length = [](const CauseLog& log) {
-    std::uint64_t sum = index(log.round);
-    for (const auto& [pod, causes] : log.pods) sum += causes.until;
-    return std::pair(log.run, sum);
-  };
   const CauseLog* longest = nullptr;
   for (const Volunteer& disk : disks) {
     for (const CauseLog& log : disk.causes) {
-      if (fits(log, last, plan) && (longest == nullptr || length(log) > length(*longest)))
+      if (fits(log, last, plan) && (longest == nullptr || reach_of(log) > reach_of(*longest)))
         longest = &log;
     }
   }
   return longest;
 }
 
-// None if the origins have passed all its values.
-std::optional<CauseSource> source_of(const CauseLog& log, const std::vector<Volunteer>& disks,
-                                     const Plan& plan) {
+// The job's superstep at the log's last value. None if the origins have passed all its values.
+std::optional<Superstep> last_value_of(const CauseLog& log, const Plan& plan) {
   std::optional<Superstep> last;
   for (const auto& [pod, causes] : log.pods) {
     for (const auto& [ordinal, at] : causes.observed) {
-      if (ordinal >= plan.origins[index(pod)].position.ordinal())
+      if (index(pod) >= plan.origins.size() ||
+          ordinal >= plan.origins[index(pod)].position.ordinal())
         last = std::max(last, {at.position[kJobLevel].superstep});
     }
   }
+  return last;
+}
+
+std::optional<CauseSource> source_of(const CauseLog& log, const std::vector<Volunteer>& disks,
+                                     const Plan& plan) {
+  const std::optional<Superstep> last = last_value_of(log, plan);
   if (!last) return std::nullopt;
   CauseSource source{log.run, *last};
   const auto is_same = [&](const CauseLog& other) {
@@ -66,32 +80,25 @@ std::optional<CauseSource> source_of(const CauseLog& log, const std::vector<Volu
   return source;
 }
 
-// As when a backup was copied over the folders. What that run computed is not known, so its log
-// cannot be replayed.
-bool has_log_of_a_forgotten_run(const std::vector<Volunteer>& disks, const DiskRecord& last) {
-  std::set<std::uint64_t> later;
+// The runs of other histories whose own values beyond the origins are on some disk, as when a
+// backup was copied over their folders. What they computed is not known, so their logs cannot be
+// replayed.
+std::set<std::string> rival_authors(const std::vector<Volunteer>& disks, const DiskRecord& last,
+                                    const Plan& plan) {
+  std::set<std::string> rivals;
   for (const Volunteer& disk : disks) {
     for (const CauseLog& log : disk.causes) {
-      if (log.job == last.job && run_number(log.run) > run_number(last.run)) later.insert(log.run);
+      if (log.job == last.job && !is_in_history(log.author, last) && last_value_of(log, plan))
+        rivals.insert(fmt::format("{:016x} ", log.author));
     }
   }
-  for (const Volunteer& disk : disks) {
-    if (disk.record) later.erase(disk.record->run);
-    if (disk.archived.record) later.erase(disk.archived.record->run);
-  }
-  return !later.empty();
+  return rivals;
 }
 
-// Whether any disk tells of output that rests on more than `log`, which may be null.
-bool has_shown_more_than(const CauseLog* log, const DiskRecord& last,
-                         const std::vector<Volunteer>& disks, const Plan& plan) {
-  if (has_log_of_a_forgotten_run(disks, last)) return true;
-  if (!last.needs_causes) return false;
-  if (log == nullptr || std::max(log->round, earliest_round(plan)) < last.last_line) return true;
-  // Zarr writes have no mark. But a run that was handed no values needs only those of its own log.
-  const bool began_from_a_halt =
-      !last.link.sources.empty() && last.link.sources.front().has_halt_saves;
-  return log->run != last.run && !began_from_a_halt && !source_of(*log, disks, plan);
+// Whether a record tells of output that rests on more than `log`, which may be null.
+bool falls_short(const CauseLog* log, const DiskRecord& last) {
+  return last.needs_causes &&
+         (log == nullptr || reach_of(*log) < entry_of(last, kShownCausesEntry));
 }
 
 }  // namespace
@@ -100,7 +107,11 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
                        const std::vector<Volunteer>& disks, Plan& plan) {
   const Round earliest = earliest_round(plan);
   const CauseLog* log = find_longest(disks, last, plan);
-  const bool lacks_causes = has_shown_more_than(log, last, disks, plan);
+  const std::set<std::string> rivals = rival_authors(disks, last, plan);
+  const bool has_new_rival = std::ranges::any_of(rivals, [&](const std::string& rival) {
+    return entry_of(last, kAlikeSinceEntry).value.find(rival) == std::string::npos;
+  });
+  const bool lacks_causes = has_new_rival || falls_short(log, last);
   const bool moves_cells = plan.entries.contains(kSeesSeatsEntry) && last.seat_count != seat_count;
   plan.may_differ = is_changed || moves_cells || lacks_causes || plan.superstep < last.job_save;
 
@@ -112,9 +123,10 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
     plan.printed = std::min(plan.printed, earliest);
     plan.last_line = std::min(plan.last_line, earliest);
     // The mark may lag. Only a stop is known to print nothing further.
-    plan.prints_again = !last.was_stopped || has_log_of_a_forgotten_run(disks, last) ||
+    plan.prints_again = !last.was_stopped || has_new_rival ||
                         plan.printed < (is_changed ? last.printed : last.last_line);
-    plan.entries[kAlikeSinceEntry].version = last.run + 1;
+    NamedEntry& alike = plan.entries[kAlikeSinceEntry] = {last.run + 1};
+    for (const std::string& rival : rivals) alike.value += rival;
   } else {
     if (log != nullptr) plan.causes = source_of(*log, disks, plan);
     // A halt's saves have fewer copies than a job save, and may be lost while their output stands.

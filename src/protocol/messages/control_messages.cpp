@@ -21,6 +21,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   for (const auto& [pod, view] : other.followed) followed[pod] = std::max(followed[pod], view);
   observes = observes || other.observes;
   needs_causes = needs_causes || other.needs_causes;
+  shown_causes = std::max(shown_causes, other.shown_causes);
   last_line = std::max(last_line, other.last_line);
   has_kept_lines = has_kept_lines || other.has_kept_lines;
   shared = std::max(shared, other.shared);

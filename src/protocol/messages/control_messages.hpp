@@ -39,6 +39,7 @@ struct JobDecisions {
   bool observes = false;
   Superstep shared{};
   bool needs_causes = false;  // some output may rest on the cause log
+  NamedEntry shown_causes;    // the mark of that log, once this run has synced one
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
 
@@ -66,7 +67,8 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                needs_causes, last_line, printed_bytes, has_kept_lines, followed, heirs)
+                needs_causes, last_line, printed_bytes, has_kept_lines, followed, heirs,
+                shown_causes)
 };
 
 // The slowest and the fastest of some workers.

@@ -16,9 +16,7 @@ constexpr Duration kWaiterGone = 3s;
 }  // namespace
 
 bool CauseGatherer::allows_lines(Round round) {
-  if (!context_.post.observes() || (synced_ && synced_->round >= round)) return true;
-  // An unprotected job keeps no values, so its resume will find the log missing.
-  if (!context_.settings.protect) return context_.decisions.needs_causes = true;
+  if (shows_at_once(context_) || (synced_ && synced_->round >= round)) return true;
   if (std::exchange(wanted_, std::max(wanted_, round)) < round) think();
   return false;
 }
@@ -133,6 +131,7 @@ void CauseGatherer::take_closed_part() {
     }
   }
   CauseLog& log = log_.value();
+  const CauseExtent before = log.extent();
   log.round = std::max(log.round, round);
   for (auto& entry : fresh_) {
     const Pod pod = entry.first;
@@ -151,6 +150,7 @@ void CauseGatherer::take_closed_part() {
     log.pods[pod].extend(fresh.causes.part(0, until));
     fresh.causes.drop_before(log.pods[pod].until);
   }
+  if (log.extent() != before) log.author = log.run;
 }
 
 void CauseGatherer::ship() {
@@ -198,8 +198,10 @@ void CauseGatherer::note_synced() {
     CauseExtent& all = synced_.emplace(holders_.begin()->second.synced.value());
     for (const auto& [id, holder] : holders_) {
       all.round = std::min(all.round, holder.synced.value().round);
+      all.author = std::min(all.author, holder.synced.value().author);
       for (auto& [pod, until] : all.until) until = std::min(until, holder.synced.value().of(pod));
     }
+    context_.decisions.shown_causes = std::max(context_.decisions.shown_causes, all.mark());
     if (!std::exchange(context_.decisions.needs_causes, true)) context_.stirred = true;
   }
   std::erase_if(waiters_, [&](const auto& one) {

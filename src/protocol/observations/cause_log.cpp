@@ -1,5 +1,7 @@
 #include "protocol/observations/cause_log.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "model/shape.hpp"
@@ -36,20 +38,27 @@ bool CauseExtent::includes(const CauseExtent& other) const {
          });
 }
 
+NamedEntry CauseExtent::mark() const {
+  std::uint64_t length = index(round);
+  for (const auto& [pod, ordinal] : until) length += ordinal;
+  return {author, fmt::format("{:020}", length)};
+}
+
 CauseExtent CauseLog::extent() const {
-  CauseExtent extent{round};
+  CauseExtent extent{round, {}, author};
   for (const auto& [pod, causes] : pods) extent.until[pod] = causes.until;
   return extent;
 }
 
 CauseLog CauseLog::beyond(const CauseExtent& known) const {
-  CauseLog rest{job, run, round};
+  CauseLog rest{job, run, round, {}, author};
   for (const auto& [pod, causes] : pods) rest.pods[pod] = causes.part(known.of(pod), causes.until);
   return rest;
 }
 
 void CauseLog::extend(const CauseLog& more) {
   round = std::max(round, more.round);
+  author = std::max(author, more.author);
   for (const auto& [pod, causes] : more.pods) {
     if (const auto [own, is_new] = pods.try_emplace(pod, causes); !is_new)
       own->second.extend(causes);
@@ -70,7 +79,7 @@ bool CauseLog::trim(Superstep job_save) {
 }
 
 CauseLog CauseLog::outline() const {
-  CauseLog outline{job, run, round};
+  CauseLog outline{job, run, round, {}, author};
   for (const auto& [pod, causes] : pods) {
     PodCauses& brief = outline.pods[pod] = {causes.from, causes.until};
     if (causes.observed.empty()) continue;

@@ -12,8 +12,12 @@
 
 #include "model/position.hpp"
 #include "protocol/identity.hpp"
+#include "protocol/messages/entries.hpp"
 
 namespace polder {
+
+// The entry with the mark of the longest log that a line or a Zarr write may rest on.
+inline constexpr const char* kShownCausesEntry = "output.causes";
 
 // What a pod's workers observed at one position. Each rank's values are in order.
 struct ObservedAt {
@@ -43,12 +47,15 @@ struct PodCauses {
 struct CauseExtent {
   Round round{};                       // it has the causes of all lines up to this job round
   std::map<Pod, std::uint64_t> until;  // as in PodCauses
+  std::uint64_t author = 0;            // the last run that added to it, if any
 
+  // It grows with each addition to a log, through all runs of one history.
+  NamedEntry mark() const;
   std::uint64_t of(Pod pod) const { return until.contains(pod) ? until.at(pod) : 0; }
   bool includes(const CauseExtent& other) const;
 
   bool operator==(const CauseExtent&) const = default;
-  POLDER_FIELDS(round, until)
+  POLDER_FIELDS(round, until, author)
 };
 
 struct CauseLog {
@@ -56,6 +63,7 @@ struct CauseLog {
   std::uint64_t run = 0;
   Round round{};  // as in CauseExtent
   std::map<Pod, PodCauses> pods;
+  std::uint64_t author = 0;  // as in CauseExtent
 
   CauseExtent extent() const;
   CauseLog beyond(const CauseExtent& known) const;
@@ -68,7 +76,7 @@ struct CauseLog {
   CauseLog outline() const;
 
   bool operator==(const CauseLog&) const = default;
-  POLDER_FIELDS(job, run, round, pods)
+  POLDER_FIELDS(job, run, round, pods, author)
 };
 
 // Adds it to the log of its run, if there is one.

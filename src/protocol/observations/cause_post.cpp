@@ -33,4 +33,12 @@ void send_cause(Context& context, const Contact& to, CauseMessage message) {
   context.post.send(to, std::move(message), lane_for(bytes));
 }
 
+bool shows_at_once(Context& context) {
+  if (!context.post.observes()) return true;
+  if (context.settings.protect) return false;
+  context.decisions.needs_causes = true;
+  context.decisions.shown_causes = {context.plan->run};
+  return true;
+}
+
 }  // namespace polder

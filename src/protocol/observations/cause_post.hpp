@@ -31,4 +31,8 @@ class Reminder {
   Throttle repeating_;
 };
 
+// Whether a line or a Zarr write need not wait for its causes. An unprotected job keeps none, so it
+// marks a log that its resume will find missing.
+bool shows_at_once(Context& context);
+
 }  // namespace polder

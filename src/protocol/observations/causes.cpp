@@ -121,7 +121,7 @@ void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
 }
 
 void Causes::take(Rank rank, const from_worker::AwaitCauses& await) {
-  if (!context_.settings.protect || !context_.post.observes())
+  if (shows_at_once(context_))
     return context_.emit(effect::TellWorker{rank, to_worker::CausesSynced{}});
   Position& next = waiting_[rank] = await.position;
   next.levels.back().sent = next.levels.back().sent + 1;

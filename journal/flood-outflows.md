@@ -85,10 +85,25 @@ which is why a rating needs an edge or a box. A steep curve made Newton's three 
 
 The first version refused an old test, whose pond lies in one cell apart from the rest. Clipping leaves such scraps, so ground that ends within 16 cells does not count.
 
+### The second rule
+
+Testers broke that rule both ways. A river that was dammed by 1.5 m, or whose `box` lay on the bank, ran with status 0, and a pit of 3 m beside NODATA was refused. Depth cannot tell a pit from a valley, and a box does not show that a wall is meant.
+
+| option | verdict |
+|---|---|
+| refuse any rim below the outflows | It refuses the pit, and any rough channel between NODATA |
+| refuse if the pond behind the wall is over 16 cells long | It misses a river at 1 in 50 that is dammed by 1.5 m, on cells of 10 m |
+| follow the water down from each inflow | It would find a second river too. But rain has no inflow, and one worker would read a whole river |
+| look for ponds at walls as the forecast runs | The refusal comes hours late |
+| **carry the valley's floor on to the rim** | A pond must rise to grow up a valley, but not once it has spilled from a pit. That holds at any depth and slope, and covers islets too |
+
+Only the last was built, in `input/river_ends.cpp`. A hollow of over 32 cells may be a quarry or a river's end, so the user says which, with `spillway = true`.
+One trial still ran: a torrent at 1 in 50, whose pond of 8 cells spilled over the bank and down to the outflow. That is a pit in all but its shape.
+
 The search is shared among the workers, and runs only when a forecast begins. So no later rule can strand a save.
 
 ## What is left
 
 - 512 cells of 1 m do not show a lowland river's fall. The run prints the slope that it takes, and the manual says when to state one.
-- A river that ends at NODATA where no edge sees it, or less than 2 m below an outflow, is still dammed. So is one whose outflow is on the wrong edge of a whole grid.
+- A river that ends at NODATA where no edge sees it, or above another river's outflow, is still dammed. So is one whose outflow is the wrong whole edge of a whole grid.
 - Ties among equal heights are broken by the order of the cells, so a mirrored terrain can have a slightly different slope.

@@ -8,6 +8,6 @@
 
 **Fix.** An outflow may be a box or a mask beside NODATA. An edge that the river cannot reach is [refused](../flood-outflows.md#a-river-that-cannot-reach-its-outflow), with the place and a box for it.
 
-**Cost.** A reservoir whose dam is NODATA must give its spillway as a box.
+**Cost.** A reservoir whose dam is NODATA must say `spillway = true`.
 
 **Test.** `test_an_edge_that_the_river_cannot_reach_is_refused` and those after it in `tests/flood_physics/test_outflows.py`.

@@ -277,14 +277,61 @@ def test_the_box_that_the_refusal_offers_lets_the_river_out(lab):
     "more",
     [
         pytest.param({}, id="a closed basin"),
-        pytest.param(dict(outflow=[dict(EAST, box=[0, 0, 1500, 400])]), id="a spillway"),
+        pytest.param(dict(outflow=[dict(EAST, spillway=True)]), id="a spillway"),
         pytest.param(dict(outflow=[EAST], initial_level=230), id="a full reservoir"),
-        pytest.param(dict(outflow=[EAST], level=[dict(edge="west", level=201)]), id="a coast"),
+        pytest.param(
+            dict(outflow=[EAST], level=[dict(mask=clipped_valley()[0].x == 595, level=199.5)]),
+            id="a coast",
+        ),
     ],
 )
 def test_a_wall_that_is_meant_is_accepted(lab, more):
     grid, scenario = clipped_valley()
     assert lab.run(grid, **scenario | more | dict(duration=10)).depth.max() > 0
+
+
+def low_valley(slope, bank, is_clipped):
+    """A channel at y = 100 in a flood plain, which is `bank` above the channel's end."""
+    grid = Grid(100, 30, 10)
+    end = 895 if is_clipped else grid.width
+    bed = 20 + slope * np.maximum(end - grid.x, 0) + bank * (abs(grid.y - 100) > 30)
+    bed[(grid.x > end) & (grid.y < 200)] = np.nan
+    return grid, dict(terrain=bed, manning=0.03, duration=1)
+
+
+@pytest.mark.parametrize(
+    "slope, bank", [(0, 1), (0.0005, 0.3), (0.002, 1.5), (0.02, 1.5), (0.002, 5)]
+)
+@pytest.mark.parametrize(
+    "is_clipped, outflow",
+    [
+        (True, EAST),
+        (True, dict(box=[890, 150, 900, 190])),
+        (False, dict(box=[990, 150, 1000, 190])),
+    ],
+)
+def test_an_outflow_on_the_bank_is_refused(lab, slope, bank, is_clipped, outflow):
+    grid, scenario = low_valley(slope, bank, is_clipped)
+    words = lab.refusal(grid, **scenario, outflow=[outflow])
+    assert abs(float(re.findall(r"y = (\S+), ends at", words)[0]) - 100) < 30
+    assert "spillway = true" in words
+
+
+def test_a_river_that_starts_wet_is_no_full_lake(lab):
+    grid, scenario = low_valley(0.002, 1, True)
+    assert "wall" in lab.refusal(grid, **scenario, outflow=[EAST], initial_depth=2 + 0 * grid.x)
+
+
+@pytest.mark.parametrize("outflow", [EAST, dict(box=[990, 40, 1000, 290])])
+@pytest.mark.parametrize(
+    "x, radius, depth", [(500, 10, 3), (200, 140, 3), (900, 30, 3), (50, 30, 20)]
+)
+def test_a_pit_beside_nodata_is_no_rivers_end(lab, outflow, x, radius, depth):
+    grid = Grid(100, 30, 10)
+    bed = 20 - 0.001 * grid.x + noise(grid.x, 0.05)
+    bed -= depth * (np.hypot(grid.x - x, grid.y - 30) < radius)
+    bed[grid.y < 30] = np.nan
+    assert stated_slopes(lab.run(grid, terrain=bed, manning=0.03, duration=1, outflow=[outflow]))
 
 
 def test_neither_a_pier_in_a_deep_pool_nor_an_islet_is_a_rivers_end(lab):

@@ -82,6 +82,8 @@ struct Outflow {
   std::optional<float> slope;
   std::optional<Series> rating;  // m3/s in all, with levels on the bed's datum for its times
 
+  bool is_spillway = false;  // water is meant to rise behind walls before it leaves
+
   bool is_whole_edge() const { return edge && !box && !mask; }
   Window cells(const Window& grid) const {
     return (edge ? cells_on(*edge, grid) : grid) & box.value_or(grid);

@@ -78,7 +78,7 @@ class Reader {
     }
     std::vector<std::string> outflow_places;
     for (const auto& section :
-         top_.sections("outflow", {"edge", "box", "mask", "slope", "rating"})) {
+         top_.sections("outflow", {"edge", "box", "mask", "slope", "rating", "spillway"})) {
       problem_.outflows.push_back(outflow(section));
       outflow_places.push_back(section.place());
     }
@@ -220,6 +220,7 @@ class Reader {
   Outflow outflow(const Section& section) {
     section.require_at_most_one("slope", "rating");
     Outflow outflow;
+    outflow.is_spillway = section.flag("spillway", false);
     if (section.has("box")) outflow.box = box_cells(section, terrain_);
     if (section.has("mask")) {
       outflow.mask =

@@ -227,6 +227,9 @@ class Stencil {
   void keep(const Step& step) const { core_->keep(step.step_id()); }
   void revert(const Step& step) const { core_->revert(step.step_id()); }
 
+  // How many threads step this worker's cells. It may use as many between advances.
+  int threads() const { return core_->threads(); }
+
  private:
   template <class Result>
   static std::function<Result(const core::RawSlice&)> untyped(

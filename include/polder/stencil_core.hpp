@@ -118,6 +118,7 @@ class Stencil {
   virtual void advance(Index steps, const RawRules& rules, Site site) = 0;
   virtual void keep(StepId step) = 0;
   virtual void revert(StepId step) = 0;
+  virtual int threads() const = 0;
 };
 
 }  // namespace polder::core

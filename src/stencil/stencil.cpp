@@ -5,6 +5,7 @@
 
 #include "model/errors.hpp"
 #include "model/operations.hpp"
+#include "os/process/cores.hpp"
 #include "stencil/captain.hpp"
 #include "stencil/inheritance.hpp"
 #include "stencil/likeness.hpp"
@@ -88,6 +89,12 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const auto plan_teams = [&](bool threads) { return first_teams(threads); };
     refusing([&] { advanced = stencil::advance_of(old, name_, grid_, plan_teams); });
     return advanced;
+  }
+
+  int threads() const override {
+    const int rank = worker_.rank();
+    const int workers = teams_.is_captain(rank) ? teams_.size(teams_.team_of(rank)) : 1;
+    return std::min(workers, static_cast<int>(usable_cores()));
   }
 
   core::RawSlice own(core::StepId step) override {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
 #include <thread>
 
 #include "../worker/hub.hpp"
@@ -53,6 +54,44 @@ void expect_serial_results(const Problem& problem, const char* shape, std::optio
   ASSERT_FALSE(hub->lines.empty());
   EXPECT_EQ(hub->lines.back(), digest);
   EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
+}
+
+// The larger grid takes the editor several turns.
+TEST(Forecast, ResultsReachTheEditorThroughOneWorkerOfEachPod) {
+  for (const auto& [side, is_shared] : {std::pair(600, true), {600, false}, {1500, false}}) {
+    Problem problem = crowded_basin(side, side);
+    problem.duration = 2 * problem.time_step.value();
+    Kept expected = room_for(problem);
+    KeptResults collector(problem, expected);
+    run_serial(problem, &collector);
+
+    Kept kept = room_for(problem);
+    kept.is_shared = is_shared;
+    polder::testing::Hub hub("9x4");
+    hub.save_every.clear();
+    const auto open = [&] { return std::make_unique<KeptResults>(problem, kept); };
+    ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, problem, 2, open); }), "");
+    EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
+    std::set<polder::Rank> senders;
+    for (const auto& [round, delivery] : hub.workers[0].delivered) {
+      for (const auto& parcel : delivery.parcels) senders.insert(parcel.from);
+    }
+    const std::size_t most_neighbours = 8;
+    EXPECT_LE(senders.size(), 3 + 8 + most_neighbours);
+  }
+}
+
+TEST(Forecast, WritesThroughTheEditorAgainFromEverySave) {
+  Problem problem = crowded_basin(40, 1100);
+  problem.duration = 2 * problem.time_step.value();
+  Kept kept = room_for(problem);
+  kept.is_shared = false;
+  const auto open = [&] { return std::make_unique<KeptResults>(problem, kept); };
+  polder::testing::run_and_replay("2x2",
+                                  [&](polder::Job& job) { run_forecast(job, problem, 2, open); });
+  const std::vector<double> found = numbers_of(kept);
+  run_serial(problem, open().get());
+  EXPECT_TRUE(found == numbers_of(kept));
 }
 
 TEST(Forecast, HasTheSerialResultsForAnyCut) {

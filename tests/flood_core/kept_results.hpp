@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstring>
 
 #include "core/problem.hpp"
@@ -7,10 +8,17 @@
 
 namespace flood {
 
+// One of FinalCells.
+struct FinalCell {
+  float bed, depth, east, south, east_velocity, south_velocity;
+  float greatest_depth, arrival_time, greatest_speed, greatest_hazard;
+};
+
 // What a forecast hands over.
 struct Kept {
   std::vector<Report> reports;
   std::vector<FinalCell> cells;  // with an arrival time of 0 where no water came
+  bool is_shared = true;         // or else the editor must write it all
 };
 
 // Results that stay in memory.
@@ -22,19 +30,25 @@ class KeptResults final : public Results {
 
   const Blocks& blocks() const override { return blocks_; }
 
-  PackedBlock pack(const Plane<const FinalCell>& block) const override {
-    PackedBlock packed{.summary = "-"};
-    for (Index row = block.window.top; row < block.window.bottom; ++row) {
-      for (FinalCell cell : std::span(block.at(row, block.window.left), block.window.columns())) {
-        if (cell.greatest_depth < problem_.dry_depth) cell.arrival_time = 0;
-        packed.body.append(reinterpret_cast<const char*>(&cell), sizeof cell);
-      }
-    }
-    packed.sizes = {1, {static_cast<std::uint32_t>(packed.body.size())}};
+  PackedBlock pack(const FinalCells& block) const override {
+    PackedBlock packed;
+    for_each_cell(block.window(), [&](Index row, Index column) {
+      std::array<float, FinalCells::kPlanes.size()> values{};
+      std::ranges::transform(FinalCells::kPlanes, values.begin(), [&](auto plane) {
+        return (block.*plane).data ? *(block.*plane).at(row, column) : 0;
+      });
+      auto cell = std::bit_cast<FinalCell>(values);
+      if (cell.greatest_depth < problem_.dry_depth) cell.arrival_time = 0;
+      packed.body.append(reinterpret_cast<const char*>(&cell), sizeof cell);
+    });
     return packed;
   }
 
-  std::unique_ptr<Draft> draft(std::uint64_t, std::span<const BlockSizes>) const override {
+  std::vector<BlockPlace> place(std::span<const BlockSizes> sizes) const override {
+    return std::vector<BlockPlace>(sizes.size());
+  }
+
+  std::unique_ptr<Draft> draft(std::uint64_t) const override {
     return std::make_unique<Keeper>(*this);
   }
 
@@ -43,12 +57,12 @@ class KeptResults final : public Results {
     explicit Keeper(const KeptResults& results) : results(results) {}
 
     void begin() const override {}
-    bool is_visible() const override { return true; }
+    bool is_visible() const override { return results.kept_.is_shared; }
     bool contribute(int, const std::function<void()>& write) const override {
       write();
       return true;
     }
-    void write_block(Index block, std::string_view body) const override {
+    void write_block(Index block, const BlockPlace&, std::string_view body) const override {
       const Window window = results.blocks_.window(block);
       const Plane<FinalCell> cells{results.kept_.cells.data(), results.problem_.grid()};
       const std::size_t row_bytes = body.size() / window.rows();
@@ -56,7 +70,8 @@ class KeptResults final : public Results {
         std::memcpy(cells.at(window.top + row, window.left), &body[row * row_bytes], row_bytes);
       }
     }
-    void write_rest(const Tables& tables, std::span<const std::string>) const override {
+    void write_rest(const Tables& tables, std::span<const BlockPlace>,
+                    std::span<const std::string>) const override {
       results.kept_.reports = tables.reports;
     }
     bool publish(int) const override { return true; }

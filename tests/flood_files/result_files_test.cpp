@@ -23,35 +23,31 @@ class ResultFiles : public ScratchFolder {
   void SetUp() override {
     ScratchFolder::SetUp();
     results_ = open_result_files(scenario_, folder_);
-    for (std::size_t cell = 0; cell < cells_.size(); ++cell) {
-      const auto value = static_cast<float>(cell + 1);
-      cells_[cell] = {.depth = value, .greatest_depth = value, .arrival_time = value};
-    }
-    const Plane<const FinalCell> plane{cells_.data(), kGrid};
+    std::iota(values_.begin(), values_.end(), 1);
+    for (const auto plane : FinalCells::kPlanes) cells_.*plane = {values_.data(), kGrid};
     for (Index block = 0; block < results_->blocks().count(); ++block) {
-      const Window window = results_->blocks().window(block);
-      const PackedBlock packed =
-          results_->pack({plane.at(window.top, window.left), window, plane.stride});
+      const PackedBlock packed = results_->pack(cells_.part(results_->blocks().window(block)));
       sizes_.push_back(packed.sizes);
       summaries_.push_back(packed.summary);
       bodies_.push_back(packed.body);
     }
+    places_ = results_->place(sizes_);
   }
 
   // The first of two writers has the first block, and the second has all else.
   bool write_first(const Draft& draft) const {
-    return draft.contribute(0, [&] { draft.write_block(0, bodies_[0]); });
+    return draft.contribute(0, [&] { draft.write_block(0, places_[0], bodies_[0]); });
   }
   bool write_second(const Draft& draft) const {
     return draft.contribute(1, [&] {
       for (Index block = std::ssize(bodies_) - 1; block > 0; --block)
-        draft.write_block(block, bodies_[block]);
-      draft.write_rest(tables_, summaries_);
+        draft.write_block(block, places_[block], bodies_[block]);
+      draft.write_rest(tables_, places_, summaries_);
     });
   }
 
   std::unique_ptr<Draft> whole_draft(std::uint64_t number) const {
-    auto draft = results_->draft(number, sizes_);
+    auto draft = results_->draft(number);
     draft->begin();
     EXPECT_TRUE(write_second(*draft) && write_first(*draft));
     return draft;
@@ -77,9 +73,11 @@ class ResultFiles : public ScratchFolder {
   Scenario scenario_ =
       Scenario::unplaced({.rows = kGrid.rows(), .columns = kGrid.columns(), .duration = 1}, "test");
   std::unique_ptr<Results> results_;
-  std::vector<FinalCell> cells_ = std::vector<FinalCell>(kGrid.size());
+  std::vector<float> values_ = std::vector<float>(kGrid.size());
+  FinalCells cells_;
   Tables tables_{1, std::vector<Report>(2)};
   std::vector<BlockSizes> sizes_;
+  std::vector<BlockPlace> places_;
   std::vector<std::string> summaries_;
   std::vector<std::string> bodies_;
 };
@@ -93,18 +91,19 @@ TEST_F(ResultFiles, HoldEveryCellInItsPlace) {
 
 // A block that claims gigabytes leaves a hole, which takes no room on the disk.
 TEST_F(ResultFiles, MayBeLargerThanAPlainTiffCanBe) {
-  const auto draft = results_->draft(1, sizes_);
+  const auto draft = results_->draft(1);
   draft->begin();
   write_first(*draft);
-  sizes_[0].parts[1] = std::numeric_limits<std::uint32_t>::max() - sizes_[0].parts[1];
-  write_second(*results_->draft(1, sizes_));
+  sizes_[0][0] = std::numeric_limits<std::uint32_t>::max() - sizes_[0][0];
+  places_ = results_->place(sizes_);
+  write_second(*draft);
   ASSERT_TRUE(draft->publish(2));
   EXPECT_GT(fs::file_size(folder_ / "final_depth.tif"), std::uint64_t{1} << 32);
   expect_every_cell("final_depth.tif");
 }
 
 TEST_F(ResultFiles, AreTheSameAfterAnInterruptedWriterAndASecondOne) {
-  write_alone(*results_, tables_, {cells_.data(), kGrid});
+  write_alone(*results_, tables_, cells_);
   const auto first = file_hashes();
   whole_draft(1);
   EXPECT_THAT(file_hashes(), testing::IsSupersetOf(first));
@@ -128,7 +127,7 @@ TEST_F(ResultFiles, CannotBeHarmedByAReplayOfOneWriter) {
 TEST_F(ResultFiles, DoNotCountAWriterWhoseDraftWasReplacedMeanwhile) {
   const auto draft = whole_draft(1);
   EXPECT_FALSE(draft->contribute(0, [&] {
-    draft->write_block(0, bodies_[0]);
+    draft->write_block(0, places_[0], bodies_[0]);
     ASSERT_TRUE(draft->publish(2));
     draft->begin();
     write_second(*draft);

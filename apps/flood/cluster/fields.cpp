@@ -1,5 +1,6 @@
 #include "cluster/fields.hpp"
 
+#include "core/parallel.hpp"
 #include "core/requirements.hpp"
 #include "core/updates.hpp"
 
@@ -38,7 +39,9 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")),
-      findings_(job.list<Finding>("findings")) {
+      findings_(job, "findings"),
+      is_checked_(job.state<std::int32_t>("requirements are checked")) {
+  use_threads(stencil_.threads());
   if (problem.manning_field) roughness_ = declare_constant(stencil_, problem, read_roughness);
   if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
   if (problem.infiltration_field)
@@ -86,14 +89,19 @@ HazardPeaks Fields::hazard_peaks(const Slice& slice) const {
           plane_of(slice.update(greatest_hazard_), slice.owned())};
 }
 
-void Fields::check_requirements(const Problem& problem, const polder::Step& step) const {
+void Fields::check_requirements(const polder::Job& job, const Problem& problem) const {
   if (problem.requirements.empty()) return;
-  step.all_gather(findings_, search_cells(problem, window_of(stencil_.own(step).box())));
-  step.wait();
-  const std::vector<Finding> findings = step.get(findings_);
-  check_findings(problem, findings);
-  if (step.rank() == 0) tell(remarks_on(problem, findings));
-  step.set(findings_, {});
+  const auto give = [&](const polder::Step& step) {
+    return search_cells(problem, window_of(stencil_.own(step).box()));
+  };
+  const auto take = [&](const polder::Step&, const std::vector<Finding>& findings) {
+    check_findings(problem, findings);
+    tell(remarks_on(problem, findings));
+  };
+  for (const polder::Step& step : job.once()) {
+    findings_.gather(give, take);
+    step.max(is_checked_, 1);  // so that nobody begins before that
+  }
 }
 
 std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {

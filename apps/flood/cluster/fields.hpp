@@ -2,6 +2,7 @@
 
 #include <polder/stencil.hpp>
 
+#include "cluster/editor_mail.hpp"
 #include "core/ground.hpp"
 
 namespace flood {
@@ -32,8 +33,9 @@ class Fields {
   Peaks peaks(const Slice& slice) const;
   HazardPeaks hazard_peaks(const Slice& slice) const;  // absent if there are none
 
-  // Each worker searches its own cells. This passes the boundary, so it ends a superstep.
-  void check_requirements(const Problem& problem, const polder::Step& step) const;
+  // Each worker searches its own cells, and the editor judges. It stands where a loop of the job
+  // may.
+  void check_requirements(const polder::Job& job, const Problem& problem) const;
 
   // Every worker's box, by rank. It stands where a loop of the job may.
   std::vector<Window> gather_boxes(const polder::Job& job) const;
@@ -54,7 +56,8 @@ class Fields {
   polder::Record<float> greatest_hazard_;
   std::vector<polder::Record<float>> records_;  // those of the four that it has
   polder::List<Window> boxes_;
-  polder::List<Finding> findings_;
+  EditorMail<Finding> findings_;
+  polder::State<std::int32_t> is_checked_;
 };
 
 }  // namespace flood

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "cluster/meetings.hpp"
 #include "cluster/migration/predecessor.hpp"
 #include "cluster/scenario_digest.hpp"
@@ -42,8 +40,8 @@ class Forecast {
       read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);
-      fields_.check_requirements(problem_, step);
     }
+    fields_.check_requirements(job_, problem_);
     if (meetings_) meetings_->begin();
     if (frames_) frames_->write(from_.time, true);
   }
@@ -82,10 +80,10 @@ class Forecast {
 
   void finish(const Clock& clock, const OpenResults& open_results) {
     show_progress(clock.time());
-    const auto digests = job_.list<std::uint64_t>("digests");
+    const auto sum = job_.state<std::uint64_t>("digest");
     for (const polder::Step& step : job_.once()) {
       const Slice own = fields_.stencil().own(step);
-      step.all_gather(digests, digest(fields_.water(own), window_of(own.box())));
+      step.sum(sum, digest(fields_.water(own), window_of(own.box())));
     }
     if (recorder_) {
       recorder_->collect();
@@ -99,9 +97,8 @@ class Forecast {
             "run as initial_state",
             problem_.duration, asked_duration_)});
       }
-      const std::vector<std::uint64_t> parts = step.get(digests);
       step.print(size_line(problem_, clock.steps()));
-      step.print(digest_line(std::reduce(parts.begin(), parts.end())));
+      step.print(digest_line(step.get(sum)));
     }
   }
 

@@ -19,6 +19,7 @@ Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& field
       fields_(fields),
       settled_(job.list<Ledger::Entry>("ledger")),
       collected_(job.list<Ledger::Entry>("collected ledgers")),
+      mail_(job, "ledgers"),
       writer_(job) {}
 
 void Recorder::start(const polder::Step& step, const Slice& own) {
@@ -68,12 +69,16 @@ void Recorder::go_back(const polder::Step& step, const Clock& clock) const {
 }
 
 void Recorder::collect() const {
-  for (const polder::Step& step : job_.once()) {
+  const auto give = [&](const polder::Step& step) {
     std::vector<Ledger::Entry> entries = step.get(settled_);
     for (Ledger::Entry& entry : entries) entry.period = kLongAgo;
     step.set(settled_, {});
-    step.append(collected_, summed(to_editor(step, summed(std::move(entries)))));
-  }
+    return summed(std::move(entries));
+  };
+  const auto take = [&](const polder::Step& step, const auto& all) {
+    step.append(collected_, all);
+  };
+  mail_.gather(give, take, summed);
 }
 
 Tables Recorder::tables(const polder::Step& step, const Clock& clock,
@@ -83,14 +88,13 @@ Tables Recorder::tables(const polder::Step& step, const Clock& clock,
 
 void Recorder::write(const Results& results, const Clock& clock,
                      const std::vector<FeedRow>& forcing) const {
-  writer_.write(results, fields_.gather_boxes(job_), std::bind_front(&Recorder::fill, this),
+  const auto cells = [&](const polder::Step& step) {
+    const Slice own = fields_.stencil().own(step);
+    return final_cells(fields_.ground(own), fields_.water(own), fields_.peaks(own),
+                       fields_.hazard_peaks(own));
+  };
+  writer_.write(results, fields_.gather_boxes(job_), cells,
                 [&](const polder::Step& step) { return tables(step, clock, forcing); });
-}
-
-void Recorder::fill(const polder::Step& step, const Plane<FinalCell>& cells) const {
-  const Slice own = fields_.stencil().own(step);
-  fill_cells(fields_.ground(own), fields_.water(own), fields_.peaks(own), fields_.hazard_peaks(own),
-             cells);
 }
 
 }  // namespace flood

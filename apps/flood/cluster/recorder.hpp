@@ -52,13 +52,12 @@ class Recorder {
   void write(const Results& results, const Clock& clock, const std::vector<FeedRow>& forcing) const;
 
  private:
-  void fill(const polder::Step& step, const Plane<FinalCell>& cells) const;
-
   polder::Job& job_;
   const Problem& problem_;
   const Fields& fields_;
   polder::List<Ledger::Entry> settled_;
   polder::List<Ledger::Entry> collected_;
+  EditorMail<Ledger::Entry> mail_;
   ResultWriter writer_;
 
   std::mutex mutex_;

@@ -1,12 +1,11 @@
 #include "cluster/result_writer.hpp"
 
+#include <cstring>
 #include <set>
-#include <thread>
 
 #include "cluster/block_owners.hpp"
-#include "cluster/swap.hpp"
+#include "core/parallel.hpp"
 #include "core/problem.hpp"
-#include "core/task_queue.hpp"
 
 namespace flood {
 namespace {
@@ -17,14 +16,57 @@ using polder::Step;
 constexpr int kMostSharedDrafts = 3;
 constexpr int kMostDrafts = 10;
 
-// Of one superstep, which bounds the editor's memory and the logs.
+// Of one turn, which bounds the editor's memory and the logs.
 constexpr Index kMostTurnBytes = 64 << 20;
 
-// Workers that hold no cells leave their cores to those that do.
-int thread_count(std::span<const Window> boxes) {
-  const auto cores = static_cast<Index>(std::max(std::thread::hardware_concurrency(), 1U));
-  const Index holders = std::ssize(boxes) - std::ranges::count_if(boxes, &Window::empty);
-  return static_cast<int>(boxes.size() == 1 ? cores : std::min(std::ssize(boxes) / holders, cores));
+constexpr std::size_t kPlanes = FinalCells::kPlanes.size();
+
+// Comes before a block's summary or body, on their way to the editor.
+struct Label {
+  std::uint32_t block;
+  std::uint32_t body_size;
+  std::uint32_t summary_size;
+  BlockSizes sizes;
+};
+
+void append(std::vector<char>& bytes, Index block, const PackedBlock& packed,
+            std::string_view part) {
+  const Label label{static_cast<std::uint32_t>(block),
+                    static_cast<std::uint32_t>(packed.body.size()),
+                    static_cast<std::uint32_t>(packed.summary.size()), packed.sizes};
+  std::memcpy(&*bytes.insert(bytes.end(), sizeof label, 0), &label, sizeof label);
+  bytes.insert(bytes.end(), part.begin(), part.end());
+}
+
+// Undoes that, for parts of this size.
+std::vector<std::pair<Label, std::string_view>> split(std::span<const char> bytes,
+                                                      std::uint32_t Label::*size) {
+  std::vector<std::pair<Label, std::string_view>> parts;
+  for (Label label{}; !bytes.empty(); bytes = bytes.subspan(sizeof label + label.*size)) {
+    std::memcpy(&label, bytes.data(), sizeof label);
+    parts.push_back({label, {bytes.data() + sizeof label, label.*size}});
+  }
+  return parts;
+}
+
+// All blocks as the editor sees them. Each list is by block.
+struct Plan {
+  std::vector<Label> labels;
+  std::vector<std::string> summaries;
+  std::vector<BlockPlace> places;
+  std::vector<std::int32_t> turns;  // -1 for the editor's own
+};
+
+// One of the planes that lie end to end from there.
+template <class T>
+Plane<T> plane_in(T* planes, const Window& window, std::size_t number) {
+  return {planes + number * window.size(), window};
+}
+
+void copy_overlap(const Plane<const float>& from, const Plane<float>& to) {
+  const Window cells = from.window & to.window;
+  for (Index row = cells.top; row < cells.bottom; ++row)
+    std::copy_n(from.at(row, cells.left), cells.columns(), to.at(row, cells.left));
 }
 
 }  // namespace
@@ -32,116 +74,134 @@ int thread_count(std::span<const Window> boxes) {
 class ResultWriter::Writing {
  public:
   Writing(const ResultWriter& kept, const Results& results, std::span<const Window> boxes,
-          const FillCells& fill, const GetTables& tables)
+          const GetCells& cells, const GetTables& tables)
       : kept_(kept),
         job_(kept.job_),
         results_(results),
-        fill_(fill),
+        cells_(cells),
         tables_(tables),
         edits_(job_.rank() == kEditor),
         box_(boxes[job_.rank()]),
-        threads_(thread_count(boxes)),
         owners_(results.blocks(), boxes),
         own_blocks_(owners_.blocks_of(job_.rank())) {}
 
   void run() {
     swap_pieces();
-    share_sizes();
-    send_summaries();
+    send_labels();
+    send_orders();
     for (int attempt = 0; !write_draft(attempt < kMostSharedDrafts); ++attempt) {
       if (attempt == kMostDrafts) refuse_removed_draft();
     }
     for (const Step& step : job_.pod().once()) {
       step.set(kept_.pieces_, {});
-      step.set(kept_.summaries_, {});
+      step.set(kept_.labels_, {});
+      step.set(kept_.orders_, {});
     }
   }
 
  private:
-  // Some blocks of one owner, in a row.
-  struct Turn {
-    int owner = 0;
-    std::span<const Index> blocks;
-  };
-
   void swap_pieces() const {
     std::set<int> holders;
     for (const Index block : own_blocks_) {
       for (const auto& piece : owners_.pieces_for(block)) holders.insert(piece.holder);
     }
     for (const Step& step : job_.once()) {
-      std::map<int, std::vector<FinalCell>> parcels;
+      const FinalCells own = cells_(step);
+      std::map<int, std::vector<float>> parcels;
       for (const Index block : results_.blocks().touching(box_)) {
         if (owners_.owner(block) == step.rank()) continue;
         const Window cells = results_.blocks().window(block) & box_;
-        std::vector<FinalCell>& parcel = parcels[owners_.owner(block)];
-        parcel.resize(parcel.size() + cells.size());
-        fill_(step, {&parcel[parcel.size() - cells.size()], cells});
+        std::vector<float>& parcel = parcels[owners_.owner(block)];
+        float* const piece = &*parcel.insert(parcel.end(), kPlanes * cells.size(), 0);
+        for (std::size_t plane = 0; plane < kPlanes; ++plane)
+          copy_overlap(own.*FinalCells::kPlanes[plane], plane_in(piece, cells, plane));
       }
       step.set(kept_.pieces_, swap(step, parcels, std::vector(holders.begin(), holders.end())));
     }
   }
 
-  std::vector<FinalCell> assemble(const Step& step, Index block,
-                                  std::span<const FinalCell> pieces) const {
+  PackedBlock pack(Index block, const FinalCells& own, std::span<const float> pieces) const {
     const Window window = results_.blocks().window(block);
-    std::vector<FinalCell> cells(window.size());
-    const Plane<FinalCell> plane{cells.data(), window};
-    fill_(step, plane.part(box_));
-    for (const auto& [holder, start, part] : owners_.pieces_for(block)) {
-      const Plane<const FinalCell> piece{&pieces[start], part};
-      for (Index row = part.top; row < part.bottom; ++row) {
-        std::copy_n(piece.at(row, part.left), part.columns(), plane.at(row, part.left));
-      }
+    if (owners_.pieces_for(block).empty()) return results_.pack(own.part(window));
+    std::vector<float> values(kPlanes * window.size());
+    FinalCells whole;
+    for (std::size_t plane = 0; plane < kPlanes; ++plane) {
+      const Plane<float> to = plane_in(values.data(), window, plane);
+      copy_overlap(own.*FinalCells::kPlanes[plane], to);
+      for (const auto& [holder, start, cells] : owners_.pieces_for(block))
+        copy_overlap(plane_in(&pieces[kPlanes * start], cells, plane), to);
+      whole.*FinalCells::kPlanes[plane] = to;
     }
-    return cells;
+    return results_.pack(whole);
   }
 
   // They follow from the state, so they are not saved, but packed again after a rollback.
   const std::map<Index, PackedBlock>& packed(const Step& step) {
     if (packed_.size() == own_blocks_.size()) return packed_;
-    const std::vector<FinalCell> pieces = step.get(kept_.pieces_);
-    TaskQueue tasks(threads_);
-    for (const Index block : own_blocks_) {
-      tasks.add([this, block, &packed = packed_[block], cells = assemble(step, block, pieces)] {
-        packed = results_.pack({cells.data(), results_.blocks().window(block)});
-      });
-    }
-    tasks.finish();
-    for (const auto& [block, packed] : packed_) {
-      if (sizes_.empty() || packed.sizes == sizes_[block]) continue;
-      step.fail("the machines compress results differently. Install the same libraries on all.");
-    }
+    const std::vector<float> pieces = step.get(kept_.pieces_);
+    const FinalCells own = cells_(step);
+    for (const Index block : own_blocks_) packed_[block];
+    in_parallel(own_blocks_.size(), [&](std::size_t at) {
+      packed_.at(own_blocks_[at]) = pack(own_blocks_[at], own, pieces);
+    });
     return packed_;
   }
 
-  // Calls `visit` with each block, in order of their owners.
-  void for_each_block(const std::invocable<Index> auto& visit) const {
-    for (int rank = 0; rank < job_.ranks(); ++rank) {
-      std::ranges::for_each(owners_.blocks_of(rank), visit);
+  std::vector<Order> orders(const Step& step) {
+    std::vector<Order> orders = step.get(kept_.orders_);
+    for (const Order& order : orders) {
+      if (packed(step).at(order.block).sizes == order.sizes) continue;
+      step.fail("the machines compress results differently. Install the same libraries on all.");
     }
+    return orders;
   }
 
-  void share_sizes() {
-    for (const Step& step : job_.once()) {
-      std::vector<BlockSizes> own;
-      for (const auto& [block, packed] : packed(step)) own.push_back(packed.sizes);
-      step.all_gather(kept_.sizes_, own);
-    }
-    const std::vector<BlockSizes> all = job_.get(kept_.sizes_);
-    sizes_.resize(all.size());
-    auto next = all.begin();
-    for_each_block([&](Index block) { sizes_[block] = *next++; });
+  void send_labels() {
+    const auto give = [&](const Step& step) {
+      std::vector<char> bytes;
+      for (const auto& [block, packed] : packed(step)) append(bytes, block, packed, packed.summary);
+      return bytes;
+    };
+    kept_.bytes_mail_.gather(give, [&](const Step& step, const std::vector<char>& bytes) {
+      step.set(kept_.labels_, bytes);
+    });
   }
 
-  void send_summaries() {
-    for (const Step& step : job_.once()) {
-      std::vector<char> own;
-      for (const auto& [block, packed] : packed(step)) {
-        own.insert(own.end(), packed.summary.begin(), packed.summary.end());
+  const Plan& plan(const Step& step) {
+    if (plan_) return *plan_;
+    const auto count = static_cast<std::size_t>(results_.blocks().count());
+    Plan& plan = plan_.emplace(Plan{std::vector<Label>(count), std::vector<std::string>(count)});
+    std::vector<BlockSizes> sizes(count);
+    const std::vector<char> bytes = step.get(kept_.labels_);
+    for (const auto& [label, summary] : split(bytes, &Label::summary_size)) {
+      plan.labels[label.block] = label;
+      plan.summaries[label.block] = summary;
+      sizes[label.block] = label.sizes;
+    }
+    plan.places = results_.place(sizes);
+    Index sent = 0;
+    for (const Label& label : plan.labels) {
+      const bool is_sent = owners_.owner(label.block) != kEditor;
+      plan.turns.push_back(is_sent ? static_cast<std::int32_t>(sent / kMostTurnBytes) : -1);
+      if (is_sent) sent += label.body_size;
+    }
+    return plan;
+  }
+
+  void send_orders() {
+    const auto give = [&](const Step& step) {
+      const Plan& all = plan(step);
+      std::vector<Order> orders;
+      orders.reserve(all.labels.size());
+      for (std::int32_t block = 0; block < std::ssize(all.labels); ++block) {
+        orders.push_back({all.places[block], all.labels[block].sizes, block, owners_.owner(block),
+                          all.turns[block]});
       }
-      step.set(kept_.summaries_, to_editor(step, std::move(own)));
-    }
+      return orders;
+    };
+    kept_.orders_mail_.scatter(give, [&](const Step& step, const std::vector<Order>& orders) {
+      step.set(kept_.orders_, orders);
+    });
   }
 
   // The draft's number and the outcome of each superstep cannot be computed again, so they are
@@ -150,16 +210,21 @@ class ResultWriter::Writing {
   bool write_draft(bool may_share) {
     for (const Step& step : job_.once()) {
       const std::uint64_t number = edits_ ? step.observe(new_draft_number) : 0;
-      if (edits_) results_.draft(number, sizes_)->begin();
+      if (edits_) results_.draft(number)->begin();
       step.broadcast(kept_.draft_, number, kEditor);
     }
-    const std::unique_ptr<Draft> draft = results_.draft(job_.get(kept_.draft_), sizes_);
-    for (const Step& step : job_.once()) vote(step, own_blocks_.empty() || draft->is_visible());
+    const std::unique_ptr<Draft> draft = results_.draft(job_.get(kept_.draft_));
+    for (const Step& step : job_.once()) {
+      vote(step, own_blocks_.empty() || draft->is_visible());
+      step.max(kept_.turns_, 0);
+      for (const Order& order : step.get(kept_.orders_)) step.max(kept_.turns_, order.turn + 1);
+    }
     const bool shares = job_.get(kept_.all_agree_) != 0 && may_share;
 
-    const std::vector<Turn> turns = shares ? std::vector<Turn>() : plan_turns();
-    for (const Step& step : job_.supersteps(std::ssize(turns))) {
-      write_through_editor(step, *draft, turns[step.number()]);
+    const int turns = shares ? 0 : job_.get(kept_.turns_);
+    for (const Step& turn : job_.supersteps(turns)) {
+      write_through_editor(*draft, static_cast<int>(turn.number()));
+      turn.min(kept_.all_agree_, 1);  // or the next turns would not wait for the editor
     }
     int writers = 0;
     for (int rank = 0; rank < job_.ranks(); ++rank) writers += writes(rank, shares) ? 1 : 0;
@@ -168,7 +233,7 @@ class ResultWriter::Writing {
     }
     if (job_.get(kept_.all_agree_) == 0) return false;
     for (const Step& step : job_.once()) {
-      vote(step, !edits_ || draft->publish(writers + static_cast<int>(turns.size())));
+      vote(step, !edits_ || draft->publish(writers + turns));
     }
     return job_.get(kept_.all_agree_) != 0;
   }
@@ -184,94 +249,71 @@ class ResultWriter::Writing {
 
   // Its reads come first, so that they do not depend on the folder.
   bool contribute(const Step& step, const Draft& draft) {
-    const std::map<Index, PackedBlock>& blocks = packed(step);
+    const std::vector<Order> own = orders(step);
     const Tables tables = edits_ ? tables_(step) : Tables();
-    const auto summaries = edits_ ? summaries_by_block(step) : std::vector<std::string>();
+    const Plan* const all = edits_ ? &plan(step) : nullptr;
     return draft.contribute(step.rank(), [&] {
-      TaskQueue rest(1);
-      if (edits_) rest.add([&] { draft.write_rest(tables, summaries); });
-      TaskQueue bodies(kWritesAtOnce);
-      for (const auto& block : blocks) {
-        bodies.add([&] { draft.write_block(block.first, block.second.body); });
-      }
-      bodies.finish();
-      rest.finish();
-    });
-  }
-
-  std::vector<std::string> summaries_by_block(const Step& step) const {
-    std::vector<std::string> summaries(sizes_.size());
-    const std::vector<char> all = step.get(kept_.summaries_);
-    const char* next = all.data();
-    for_each_block([&](Index block) {
-      summaries[block].assign(next, sizes_[block].summary);
-      next += sizes_[block].summary;
-    });
-    return summaries;
-  }
-
-  std::vector<Turn> plan_turns() const {
-    std::vector<Turn> turns;
-    for (int rank = kEditor + 1; rank < job_.ranks(); ++rank) {
-      for (std::span<const Index> left = owners_.blocks_of(rank); !left.empty();) {
-        std::size_t count = 0;
-        for (Index bytes = 0; count < left.size() && bytes < kMostTurnBytes; ++count) {
-          bytes += sizes_[left[count]].body();
+      // The map takes longest, so it begins first.
+      in_parallel(1 + own.size(), [&](std::size_t task) {
+        if (task > 0) {
+          const Order& order = own[task - 1];
+          draft.write_block(order.block, order.place, packed_.at(order.block).body);
+        } else if (all) {
+          draft.write_rest(tables, all->places, all->summaries);
         }
-        turns.push_back({rank, left.first(count)});
-        left = left.subspan(count);
-      }
-    }
-    return turns;
+      });
+    });
   }
 
   // Each turn signs the draft like one more writer.
-  void write_through_editor(const Step& step, const Draft& draft, const Turn& turn) {
-    std::map<int, std::vector<char>> parcels;
-    for (const Index block : turn.owner == step.rank() ? turn.blocks : std::span<const Index>()) {
-      const std::string& body = packed(step).at(block).body;
-      parcels[kEditor].insert(parcels[kEditor].end(), body.begin(), body.end());
-    }
-    step.min(kept_.all_agree_, 1);  // or the next turns would not wait for the editor
-    const std::vector<char> bodies = swap(step, parcels, {&turn.owner, edits_ ? 1U : 0U});
-    if (!edits_) return;
-    draft.contribute(step.ranks() + static_cast<int>(step.number()), [&] {
-      TaskQueue writes(kWritesAtOnce);
-      const char* next = bodies.data();
-      for (const Index block : turn.blocks) {
-        const std::string_view body(next, sizes_[block].body());
-        writes.add([&draft, block, body] { draft.write_block(block, body); });
-        next += body.size();
+  void write_through_editor(const Draft& draft, int turn) {
+    const auto give = [&](const Step& step) {
+      std::vector<char> bytes;
+      for (const Order& order : orders(step)) {
+        const PackedBlock& block = packed_.at(order.block);
+        if (order.turn == turn) append(bytes, order.block, block, block.body);
       }
-      writes.finish();
+      return bytes;
+    };
+    kept_.bytes_mail_.gather(give, [&](const Step& step, const std::vector<char>& bytes) {
+      const auto bodies = split(bytes, &Label::body_size);
+      const std::vector<BlockPlace>& places = plan(step).places;
+      draft.contribute(step.ranks() + turn, [&] {
+        in_parallel(bodies.size(), [&](std::size_t at) {
+          const auto& [label, body] = bodies[at];
+          draft.write_block(label.block, places[label.block], body);
+        });
+      });
     });
   }
 
   const ResultWriter& kept_;
   polder::Job& job_;
   const Results& results_;
-  const FillCells& fill_;
+  const GetCells& cells_;
   const GetTables& tables_;
   bool edits_;
   Window box_;
-  int threads_;
   BlockOwners owners_;
   const std::vector<Index>& own_blocks_;
   std::map<Index, PackedBlock> packed_;
-  std::vector<BlockSizes> sizes_;  // by block
+  std::optional<Plan> plan_;
 };
 
 ResultWriter::ResultWriter(polder::Job& job)
     : job_(job),
-      pieces_(job.list<FinalCell>("pieces of blocks")),
-      sizes_(job.list<BlockSizes>("sizes of blocks")),
-      summaries_(job.list<char>("summaries of blocks")),
+      bytes_mail_(job, "packed blocks"),
+      orders_mail_(job, "orders for blocks"),
+      pieces_(job.list<float>("pieces of blocks")),
+      labels_(job.list<char>("labels of blocks")),
+      orders_(job.list<Order>("orders for blocks")),
+      turns_(job.state<std::int32_t>("turns of the editor")),
       draft_(job.state<std::uint64_t>("draft of the results")),
       all_agree_(job.state<std::int32_t>("progress of the draft")) {}
 
 void ResultWriter::write(const Results& results, std::span<const Window> boxes,
-                         const FillCells& fill, const GetTables& tables) const {
-  Writing(*this, results, boxes, fill, tables).run();
+                         const GetCells& cells, const GetTables& tables) const {
+  Writing(*this, results, boxes, cells, tables).run();
 }
 
 }  // namespace flood

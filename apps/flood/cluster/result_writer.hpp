@@ -3,12 +3,13 @@
 #include <functional>
 #include <polder/polder.hpp>
 
+#include "cluster/editor_mail.hpp"
 #include "core/results.hpp"
 
 namespace flood {
 
-// Sets the cells of a window inside this worker's box, alike in every superstep.
-using FillCells = std::function<void(const polder::Step& step, const Plane<FinalCell>& cells)>;
+// This worker's cells, alike in every superstep.
+using GetCells = std::function<FinalCells(const polder::Step& step)>;
 
 // Called on the editor alone.
 using GetTables = std::function<Tables(const polder::Step& step)>;
@@ -20,16 +21,28 @@ class ResultWriter {
   explicit ResultWriter(polder::Job& job);  // a declaration
 
   // `boxes` are by rank, tile the grid, and may be empty. It stands where a loop of the job may.
-  void write(const Results& results, std::span<const Window> boxes, const FillCells& fill,
+  void write(const Results& results, std::span<const Window> boxes, const GetCells& cells,
              const GetTables& tables) const;
 
  private:
   class Writing;
 
+  // From the editor, for the owner of a block.
+  struct Order {
+    BlockPlace place;
+    BlockSizes sizes;  // for which there is room
+    std::int32_t block;
+    std::int32_t rank;
+    std::int32_t turn;  // in which it goes to the editor, if that must write it
+  };
+
   polder::Job& job_;
-  polder::List<FinalCell> pieces_;  // of this worker's blocks, that others hold
-  polder::List<BlockSizes> sizes_;  // of all blocks, in order of their owners
-  polder::List<char> summaries_;    // the same, on the editor
+  EditorMail<char> bytes_mail_;
+  EditorMail<Order> orders_mail_;
+  polder::List<float> pieces_;  // of this worker's blocks, that others hold
+  polder::List<char> labels_;   // on the editor: each block's Label and summary
+  polder::List<Order> orders_;
+  polder::State<std::int32_t> turns_;
   polder::State<std::uint64_t> draft_;
   polder::State<std::int32_t> all_agree_;
 };

@@ -30,15 +30,4 @@ std::vector<T> swap(const polder::Step& step, const std::map<int, std::vector<T>
   return received;
 }
 
-// Passes the superstep's boundary. The editor gets all workers' values in order of rank, and the
-// others get none.
-template <class T>
-std::vector<T> to_editor(const polder::Step& step, std::vector<T> values) {
-  if (step.rank() != kEditor) return swap<T>(step, {{kEditor, std::move(values)}}, {});
-  std::vector<int> others;
-  for (int rank = kEditor + 1; rank < step.ranks(); ++rank) others.push_back(rank);
-  std::ranges::copy(swap<T>(step, {}, others), std::back_inserter(values));
-  return values;
-}
-
 }  // namespace flood

@@ -42,18 +42,17 @@ std::vector<Index> Blocks::touching(const Window& cells) const {
   return blocks;
 }
 
-void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
-                const HazardPeaks& hazards, const Plane<FinalCell>& cells) {
-  for_each_cell(cells.window, [&](Index row, Index column) {
-    const auto value = [&](const Plane<const float>& plane) {
-      return plane.data ? *plane.at(row, column) : 0;
-    };
-    *cells.at(row, column) = {value(ground.bed),           value(water.depth),
-                              value(water.east),           value(water.south),
-                              value(water.east_velocity),  value(water.south_velocity),
-                              value(peaks.greatest_depth), value(peaks.arrival_time),
-                              value(hazards.speed),        value(hazards.hazard)};
-  });
+FinalCells FinalCells::part(const Window& cells) const {
+  FinalCells part;
+  for (const auto plane : kPlanes) part.*plane = (this->*plane).part(cells);
+  return part;
+}
+
+FinalCells final_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
+                       const HazardPeaks& hazards) {
+  return {ground.bed,          water.depth,          water.east,           water.south,
+          water.east_velocity, water.south_velocity, peaks.greatest_depth, peaks.arrival_time,
+          hazards.speed,       hazards.hazard};
 }
 
 std::uint64_t new_draft_number() {
@@ -61,8 +60,7 @@ std::uint64_t new_draft_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-void write_alone(const Results& results, const Tables& tables,
-                 const Plane<const FinalCell>& cells) {
+void write_alone(const Results& results, const Tables& tables, const FinalCells& cells) {
   std::vector<BlockSizes> sizes;
   std::vector<std::string> summaries;
   std::vector<std::string> bodies;
@@ -72,12 +70,13 @@ void write_alone(const Results& results, const Tables& tables,
     summaries.push_back(std::move(packed.summary));
     bodies.push_back(std::move(packed.body));
   }
-  const std::unique_ptr<Draft> draft = results.draft(new_draft_number(), sizes);
+  const std::unique_ptr<Draft> draft = results.draft(new_draft_number());
+  const std::vector<BlockPlace> places = results.place(sizes);
   draft->begin();
   draft->contribute(0, [&] {
     for (Index block = 0; block < std::ssize(bodies); ++block)
-      draft->write_block(block, bodies[block]);
-    draft->write_rest(tables, summaries);
+      draft->write_block(block, places[block], bodies[block]);
+    draft->write_rest(tables, places, summaries);
   });
   if (!draft->publish(1)) refuse_removed_draft();
 }

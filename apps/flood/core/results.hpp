@@ -3,7 +3,6 @@
 #include <array>
 #include <functional>
 #include <memory>
-#include <numeric>
 #include <span>
 #include <string>
 #include <vector>
@@ -46,22 +45,39 @@ struct Tables {
   std::vector<FeedRow> forcing;  // all that the run has taken
 };
 
-struct FinalCell {
-  float bed = 0;  // kWall where there is no ground
-  float depth = 0;
-  float east = 0;
-  float south = 0;
-  float east_velocity = 0;
-  float south_velocity = 0;
-  float greatest_depth = 0;
-  float arrival_time = 0;    // when it first reached `arrival_depth`, if it ever did
-  float greatest_speed = 0;  // both 0 unless the problem has a hazard
-  float greatest_hazard = 0;
+// The cells of a window, where they lie.
+struct FinalCells {
+  using Values = Plane<const float>;
+
+  Values bed;  // kWall where there is no ground
+  Values depth;
+  Values east;
+  Values south;
+  Values east_velocity;
+  Values south_velocity;
+  Values greatest_depth;
+  Values arrival_time;    // when it first reached `arrival_depth`, if it ever did
+  Values greatest_speed;  // both absent unless the problem has a hazard
+  Values greatest_hazard;
+
+  static constexpr std::array kPlanes{&FinalCells::bed,
+                                      &FinalCells::depth,
+                                      &FinalCells::east,
+                                      &FinalCells::south,
+                                      &FinalCells::east_velocity,
+                                      &FinalCells::south_velocity,
+                                      &FinalCells::greatest_depth,
+                                      &FinalCells::arrival_time,
+                                      &FinalCells::greatest_speed,
+                                      &FinalCells::greatest_hazard};
+
+  const Window& window() const { return bed.window; }
+  FinalCells part(const Window& cells) const;
 };
 
 // `hazards` may be absent.
-void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
-                const HazardPeaks& hazards, const Plane<FinalCell>& cells);
+FinalCells final_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
+                       const HazardPeaks& hazards);
 
 // Marks walls, and in the arrival time also cells that it never reached.
 inline constexpr float kNoData = -9999;
@@ -89,17 +105,12 @@ class Blocks {
   Index across_;
 };
 
-// In bytes. From those of all blocks, each writer knows where its own go.
-struct BlockSizes {
-  std::uint32_t summary = 0;
-  std::array<std::uint32_t, 12> parts{};  // of the body
-
-  Index body() const { return std::reduce(parts.begin(), parts.end(), Index{0}); }
-  bool operator==(const BlockSizes&) const = default;
-};
+// For each file that all blocks share: a block's bytes in it, and where those begin.
+using BlockSizes = std::array<std::uint32_t, 5>;
+using BlockPlace = std::array<std::uint64_t, 5>;
 
 struct PackedBlock {
-  BlockSizes sizes;
+  BlockSizes sizes{};
   std::string summary;  // the little that the map and the files' indexes need
   std::string body;
 };
@@ -116,8 +127,9 @@ class Draft {
   // Runs `write`, which makes the two calls below. True if all that it wrote is on disk in the
   // draft.
   virtual bool contribute(int writer, const std::function<void()>& write) const = 0;
-  virtual void write_block(Index block, std::string_view body) const = 0;
-  virtual void write_rest(const Tables& tables, std::span<const std::string> summaries) const = 0;
+  virtual void write_block(Index block, const BlockPlace& place, std::string_view body) const = 0;
+  virtual void write_rest(const Tables& tables, std::span<const BlockPlace> places,
+                          std::span<const std::string> summaries) const = 0;
 
   // Ends the draft. False, and nothing is shown, unless so many writers have contributed to it.
   virtual bool publish(int writers) const = 0;
@@ -133,11 +145,11 @@ class Results {
   virtual ~Results() = default;
 
   virtual const Blocks& blocks() const = 0;
-  virtual PackedBlock pack(const Plane<const FinalCell>& block) const = 0;  // on any thread
+  virtual PackedBlock pack(const FinalCells& block) const = 0;  // on any thread
+  virtual std::vector<BlockPlace> place(std::span<const BlockSizes> sizes) const = 0;  // of all
 
   // Touches no file. All who give one number have the same draft.
-  virtual std::unique_ptr<Draft> draft(std::uint64_t number,
-                                       std::span<const BlockSizes> sizes) const = 0;
+  virtual std::unique_ptr<Draft> draft(std::uint64_t number) const = 0;
 };
 
 // Where a forecast shows how far it has come. Failures throw InputError.
@@ -158,7 +170,7 @@ class Bulletins {
 };
 
 // Writes and publishes the cells of the whole grid from this process.
-void write_alone(const Results& results, const Tables& tables, const Plane<const FinalCell>& cells);
+void write_alone(const Results& results, const Tables& tables, const FinalCells& cells);
 
 [[noreturn]] void refuse_removed_draft();
 [[noreturn]] void refuse_to_replace(const std::string& input);

@@ -40,10 +40,9 @@ class Record {
   void write(const Results& results, Reference& model, const Clock& clock,
              const std::vector<FeedRow>& forcing) {
     for (const Ledger& readings : readings_) ledger_.add(readings);
-    std::vector<FinalCell> cells(grid_.size());
-    fill_cells(model.ground(), model.water(), peaks(), hazard_peaks(), {cells.data(), grid_});
     const auto reports = make_reports(*problem_, ledger_.entries(), clock.next_report());
-    write_alone(results, {clock.time(), reports, forcing}, {cells.data(), grid_});
+    write_alone(results, {clock.time(), reports, forcing},
+                final_cells(model.ground(), model.water(), peaks(), hazard_peaks()));
   }
 
  private:

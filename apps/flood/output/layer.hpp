@@ -9,7 +9,7 @@ struct Layer {
   const char* name;
   const char* description;
   const char* unit;
-  float FinalCell::*member = nullptr;
+  FinalCells::Values FinalCells::*member = nullptr;
 };
 
 }  // namespace flood

@@ -21,21 +21,25 @@ Window Overview::patches_of(const Window& cells) const {
           divide_up(cells.bottom, cells_per_patch_), divide_up(cells.right, cells_per_patch_)};
 }
 
-void Overview::add(const Plane<const FinalCell>& cells) {
+void Overview::add(const FinalCells& cells) {
   const Plane<Patch> patches{patches_.data(), window_};
-  const Window& window = cells.window;
+  const Window window = cells.window();
   for (Index row = window.top; row < window.bottom; ++row) {
-    for (Index column = window.left; column < window.right;) {
-      Patch& patch = *patches.at(row / cells_per_patch_, column / cells_per_patch_);
-      const Index end = std::min((column / cells_per_patch_ + 1) * cells_per_patch_, window.right);
-      for (; column < end; ++column) {
-        const FinalCell& cell = *cells.at(row, column);
-        if (cell.bed == kWall) continue;
-        patch.bed_sum += cell.bed;
+    const float* const beds = cells.bed.at(row, window.left);
+    const float* const depths = cells.greatest_depth.at(row, window.left);
+    Patch* next = patches.at(row / cells_per_patch_, window.left / cells_per_patch_);
+    Index end = -(window.left % cells_per_patch_);
+    for (Index at = 0; at < window.columns(); ++next) {
+      end = std::min(end + cells_per_patch_, window.columns());
+      Patch patch = *next;
+      for (; at < end; ++at) {
+        if (beds[at] == kWall) continue;
+        patch.bed_sum += beds[at];
         ++patch.ground_cells;
-        patch.depth = std::max(patch.depth, cell.greatest_depth);
-        flooded_cells_ += cell.greatest_depth >= kLeastShownDepth ? 1 : 0;
+        patch.depth = std::max(patch.depth, depths[at]);
+        flooded_cells_ += depths[at] >= kLeastShownDepth ? 1 : 0;
       }
+      *next = patch;
     }
   }
 }

@@ -25,7 +25,7 @@ class Overview {
   // Of the patches that hold `cells`.
   Overview(const Window& grid, const Window& cells);
 
-  void add(const Plane<const FinalCell>& cells);
+  void add(const FinalCells& cells);
 
   // An overview of a part goes into one of the whole as bytes. Sums depend on the order of the
   // parts.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "input/state_file.hpp"
 #include "output/geotiff.hpp"
@@ -12,9 +13,9 @@
 #include "output/tables.hpp"
 #include "output/zarr_store.hpp"
 
-// A block's body has two parts for each layer: its Zarr chunk, and then its TIFF tiles. The state
-// has the same chunks, and those of its flows and its ground, which come last, in one part, each
-// after its size. The summary has the sizes of those tiles, and then its part of the overview.
+// A block's body has two parts for each layer, each after its size: its Zarr chunk, and then its
+// TIFF tiles. The state has the same chunks, and those of its flows and its ground, which come
+// last. The summary has the sizes of those tiles, and then its part of the overview.
 
 namespace flood {
 namespace {
@@ -23,15 +24,15 @@ namespace fs = std::filesystem;
 
 std::vector<Layer> layers_of(const Problem& problem) {
   std::vector<Layer> layers{
-      {"final_depth", "Depth at the end", "m", &FinalCell::depth},
-      {"greatest_depth", "Greatest depth", "m", &FinalCell::greatest_depth},
-      {"arrival_time", "Time at which the water arrived", "s", &FinalCell::arrival_time}};
+      {"final_depth", "Depth at the end", "m", &FinalCells::depth},
+      {"greatest_depth", "Greatest depth", "m", &FinalCells::greatest_depth},
+      {"arrival_time", "Time at which the water arrived", "s", &FinalCells::arrival_time}};
   if (problem.hazard == Hazard::kNone) return layers;
   const bool is_rating = problem.hazard == Hazard::kRating;
-  layers.push_back({"greatest_speed", "Greatest speed", "m/s", &FinalCell::greatest_speed});
+  layers.push_back({"greatest_speed", "Greatest speed", "m/s", &FinalCells::greatest_speed});
   layers.push_back({"greatest_hazard",
                     is_rating ? "Greatest hazard rating" : "Greatest depth times speed",
-                    is_rating ? "1" : "m2/s", &FinalCell::greatest_hazard});
+                    is_rating ? "1" : "m2/s", &FinalCells::greatest_hazard});
   return layers;
 }
 
@@ -40,13 +41,13 @@ std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
   if (stage == Stage::kSoFar || problem.feeds.empty()) return {};
   std::vector<Layer> layers = layers_of(problem);
   layers.front().name = "depth";
-  layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east});
-  layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south});
+  layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCells::east});
+  layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCells::south});
   layers.push_back(
-      {"east_velocity", "Velocity at the east face", "m/s", &FinalCell::east_velocity});
+      {"east_velocity", "Velocity at the east face", "m/s", &FinalCells::east_velocity});
   layers.push_back(
-      {"south_velocity", "Velocity at the south face", "m/s", &FinalCell::south_velocity});
-  layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCell::bed});
+      {"south_velocity", "Velocity at the south face", "m/s", &FinalCells::south_velocity});
+  layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCells::bed});
   return layers;
 }
 
@@ -71,17 +72,25 @@ std::vector<Window> tiles_of(const Window& block) {
   return tiles;
 }
 
-void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member,
-                const Scenario& scenario, const Plane<float>& values) {
-  const float least_depth = member == &FinalCell::arrival_time ? scenario.problem.arrival_depth : 0;
-  const float datum = member == &FinalCell::bed ? static_cast<float>(scenario.datum) : 0;
-  for (Index row = cells.window.top; row < cells.window.bottom; ++row) {
-    std::ranges::transform(std::span(cells.at(row, cells.window.left), cells.window.columns()),
-                           values.at(row, cells.window.left), [&](const FinalCell& cell) {
-                             const bool blank =
-                                 cell.bed == kWall || cell.greatest_depth < least_depth;
-                             return blank ? kNoData : cell.*member + datum;
-                           });
+void copy_layer(const FinalCells& cells, const Layer& layer, const Scenario& scenario,
+                const Plane<float>& values) {
+  const float least_depth =
+      layer.member == &FinalCells::arrival_time ? scenario.problem.arrival_depth : 0;
+  const float datum = layer.member == &FinalCells::bed ? static_cast<float>(scenario.datum) : 0;
+  const auto [top, left, bottom, right] = cells.window();
+  for (Index row = top; row < bottom; ++row) {
+    const float* const beds = cells.bed.at(row, left);
+    const float* const peaks = cells.greatest_depth.at(row, left);
+    const float* const from = (cells.*layer.member).at(row, left);
+    float* const to = values.at(row, left);
+    // Two loops, as the compiler makes no vectors of a sum under a condition.
+    for (Index at = 0; at < right - left; ++at) to[at] = from[at] + datum;
+    for (Index at = 0; at < right - left; ++at) {
+      const float value = to[at];
+      const bool is_wall = beds[at] == kWall;
+      const bool is_unreached = peaks[at] < least_depth;
+      to[at] = is_wall || is_unreached ? kNoData : value;
+    }
   }
 }
 
@@ -94,6 +103,15 @@ std::uint32_t take_size(std::string_view& bytes) {
   std::memcpy(&size, bytes.data(), sizeof size);
   bytes.remove_prefix(sizeof size);
   return size;
+}
+
+std::string joined(std::span<const std::string> parts) {
+  std::size_t size = 0;
+  for (const std::string& part : parts) size += sizeof(std::uint32_t) + part.size();
+  std::string body;
+  body.reserve(size);
+  for (const std::string& part : parts) body.append(bytes_of(part.size())).append(part);
+  return body;
 }
 
 // What a set of results holds, and whose it is.
@@ -118,19 +136,8 @@ class Contents {
 
 class DraftFiles final : public Draft, Contents {
  public:
-  DraftFiles(const Contents& contents, Staging staging, std::span<const BlockSizes> sizes)
-      : Contents(contents),
-        staging_(std::move(staging)),
-        sizes_(sizes.begin(), sizes.end()),
-        offsets_(layers_.size()) {
-    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      std::uint64_t end = header_room(scenario_);
-      for (const BlockSizes& block : sizes) {
-        offsets_[layer].push_back(to_next_page(end));
-        end = offsets_[layer].back() + block.parts[2 * layer + 1];
-      }
-    }
-  }
+  DraftFiles(const Contents& contents, Staging staging)
+      : Contents(contents), staging_(std::move(staging)) {}
 
   // Writers make no folders, so none can bring back a draft that has been published.
   void begin() const override {
@@ -152,40 +159,37 @@ class DraftFiles final : public Draft, Contents {
   bool is_visible() const override { return staging_.exists(); }
 
   bool contribute(int writer, const std::function<void()>& write) const override {
-    return staging_.contribute(writer, write);
+    return staging_.contribute(writer, [&] {
+      write();
+      unsynced_.sync();
+    });
   }
 
-  void write_block(Index block, std::string_view body) const override {
-    if (std::ssize(body) != sizes_[block].body()) {
-      cannot_write(staging_.path(),
-                   "the machines compress differently. Install the same libraries on all.");
-    }
-    const auto take = [&](std::size_t part) {
-      const std::string_view bytes = body.substr(0, sizes_[block].parts[part]);
-      body.remove_prefix(bytes.size());
-      return bytes;
+  void write_block(Index block, const BlockPlace& place, std::string_view body) const override {
+    const auto take = [&] {
+      const std::uint32_t size = take_size(body);
+      return std::exchange(body, body.substr(size)).substr(0, size);
     };
     const auto write_chunk = [&](const char* store, const Layer& layer, std::string_view bytes) {
-      write_file(staging_.path() / store / chunk_name(layer, blocks_.window(block), blocks_.side()),
-                 bytes);
+      unsynced_.write(
+          staging_.path() / store / chunk_name(layer, blocks_.window(block), blocks_.side()),
+          bytes);
     };
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      const std::string_view chunk = take(2 * layer);
+      const std::string_view chunk = take();
       write_chunk(kStore, layers_[layer], chunk);
       if (!state_layers_.empty()) write_chunk(kStateStore, state_layers_[layer], chunk);
-      write_file(tiff_path(layer), take(2 * layer + 1), offsets_[layer][block]);
+      unsynced_.write(tiff_path(layer), take(), place[layer]);
     }
-    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer) {
-      const std::uint32_t size = take_size(body);
-      write_chunk(kStateStore, state_layers_[layer], body.substr(0, size));
-      body.remove_prefix(size);
-    }
+    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer)
+      write_chunk(kStateStore, state_layers_[layer], take());
   }
 
-  void write_rest(const Tables& tables, std::span<const std::string> summaries) const override {
+  void write_rest(const Tables& tables, std::span<const BlockPlace> places,
+                  std::span<const std::string> summaries) const override {
     const fs::path& folder = staging_.path();
-    const auto write_all = [](const fs::path& into, const StoreFiles& files) {
-      for (const auto& [name, bytes] : files) write_file(into / name, bytes);
+    const auto write_all = [this](const fs::path& into, const StoreFiles& files) {
+      for (const auto& [name, bytes] : files) unsynced_.write(into / name, bytes);
     };
     write_all(folder, table_files(scenario_, tables));
     write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
@@ -196,13 +200,14 @@ class DraftFiles final : public Draft, Contents {
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      write_header(tiff_path(layer), scenario_, layers_[layer], take_tile_places(layer, unread));
+      write_header(tiff_path(layer), scenario_, layers_[layer],
+                   take_tile_places(layer, places, unread));
     }
     Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
     for (Index block = 0; block < blocks_.count(); ++block) {
       overview.add(blocks_.window(block), unread[block]);
     }
-    write_file(folder / "map.png", draw_map(scenario_, overview, tables));
+    unsynced_.write(folder / "map.png", draw_map(scenario_, overview, tables));
   }
 
   bool publish(int writers) const override {
@@ -216,12 +221,12 @@ class DraftFiles final : public Draft, Contents {
     return (staging_.path() / layers_[layer].name).concat(".tif");
   }
 
-  std::vector<TilePlace> take_tile_places(std::size_t layer,
+  std::vector<TilePlace> take_tile_places(std::size_t layer, std::span<const BlockPlace> blocks,
                                           std::span<std::string_view> summaries) const {
     const Index across = tiles_along(scenario_.problem.columns);
     std::vector<TilePlace> places(tiles_along(scenario_.problem.rows) * across);
     for (Index block = 0; block < blocks_.count(); ++block) {
-      std::uint64_t offset = offsets_[layer][block];
+      std::uint64_t offset = blocks[block][layer];
       for (const Window& tile : tiles_of(blocks_.window(block))) {
         const std::uint32_t size = take_size(summaries[block]);
         places[tile.top / kTileSide * across + tile.left / kTileSide] = {offset, size};
@@ -267,8 +272,7 @@ class DraftFiles final : public Draft, Contents {
   }
 
   Staging staging_;
-  std::vector<BlockSizes> sizes_;
-  std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
+  mutable UnsyncedFiles unsynced_;
 };
 
 class ResultFiles final : public Results, public Contents {
@@ -278,44 +282,50 @@ class ResultFiles final : public Results, public Contents {
 
   const Blocks& blocks() const override { return blocks_; }
 
-  PackedBlock pack(const Plane<const FinalCell>& cells) const override {
-    const Window& block = cells.window;
+  PackedBlock pack(const FinalCells& cells) const override {
+    const Window& block = cells.window();
     const Window square{block.top, block.left, block.top + blocks_.side(),
                         block.left + blocks_.side()};
     std::vector<float> values(square.size(), kNoData);
     const Plane<float> plane{values.data(), square};
     PackedBlock packed;
-    const auto append = [&](std::size_t part, const std::string& bytes) {
-      const auto size = static_cast<std::uint32_t>(bytes.size());
-      packed.body += bytes;
-      packed.sizes.parts[part] += size;
-      return size;
-    };
+    std::vector<std::string> parts;
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      copy_layer(cells, layers_[layer].member, scenario_, plane);
-      append(2 * layer, pack_chunk(values));
+      copy_layer(cells, layers_[layer], scenario_, plane);
+      parts.push_back(pack_chunk(values));
+      std::string& tiles = parts.emplace_back();
       for (const Window& tile : tiles_of(block)) {
-        const std::uint32_t size =
-            append(2 * layer + 1, pack_tile({plane.at(tile.top, tile.left), tile, plane.stride}));
-        packed.summary += bytes_of(size);
+        const std::string bytes = pack_tile({plane.at(tile.top, tile.left), tile, plane.stride});
+        packed.summary += bytes_of(bytes.size());
+        tiles += bytes;
       }
+      packed.sizes[layer] = tiles.size();
     }
     for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer) {
-      copy_layer(cells, state_layers_[layer].member, scenario_, plane);
-      const std::string chunk = pack_chunk(values);
-      append(2 * layers_.size(), bytes_of(static_cast<std::uint32_t>(chunk.size())) + chunk);
+      copy_layer(cells, state_layers_[layer], scenario_, plane);
+      parts.push_back(pack_chunk(values));
     }
-    packed.body.shrink_to_fit();
+    packed.body = joined(parts);
     Overview overview(scenario_.problem.grid(), block);
     overview.add(cells);
     packed.summary += overview.bytes();
-    packed.sizes.summary = static_cast<std::uint32_t>(packed.summary.size());
     return packed;
   }
 
-  std::unique_ptr<Draft> draft(std::uint64_t number,
-                               std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(*this, Staging(folder_, number), sizes);
+  std::vector<BlockPlace> place(std::span<const BlockSizes> sizes) const override {
+    std::vector<BlockPlace> places(sizes.size());
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
+      std::uint64_t end = header_room(scenario_);
+      for (std::size_t block = 0; block < sizes.size(); ++block) {
+        places[block][layer] = to_next_page(end);
+        end = places[block][layer] + sizes[block][layer];
+      }
+    }
+    return places;
+  }
+
+  std::unique_ptr<Draft> draft(std::uint64_t number) const override {
+    return std::make_unique<DraftFiles>(*this, Staging(folder_, number));
   }
 
  private:

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <future>
 #include <regex>
 #include <vector>
 
@@ -136,20 +137,40 @@ void remove_side_files(const fs::path& file) {
   }
 }
 
-void write_file(const fs::path& path, std::string_view bytes, std::uint64_t offset) {
+void write_file(const fs::path& path, std::string_view bytes) {
+  UnsyncedFiles().write(path, bytes);
+  sync(path);
+}
+
+void UnsyncedFiles::write(const fs::path& path, std::string_view bytes, std::uint64_t offset) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
   if (descriptor < 0) cannot_write(path, std::strerror(errno));
+  const auto start = static_cast<off_t>(offset);
   int error = 0;
-  while (!bytes.empty() && error == 0) {
-    const ssize_t count =
-        pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+  for (off_t done = 0; done < std::ssize(bytes) && error == 0;) {
+    const ssize_t count = pwrite(descriptor, &bytes[done], bytes.size() - done, start + done);
     if (count < 0 && errno != EINTR) error = errno;
-    bytes.remove_prefix(std::max<ssize_t>(count, 0));
-    offset += std::max<ssize_t>(count, 0);
+    done += std::max<ssize_t>(count, 0);
   }
-  if (error == 0 && fsync(descriptor) != 0) error = errno;
-  close(descriptor);
+  sync_file_range(descriptor, start, std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
+  // A network file system tells of a full disk here.
+  if (close(descriptor) != 0 && error == 0) error = errno;
   if (error != 0) cannot_write(path, std::strerror(error));
+  const std::scoped_lock lock(mutex_);
+  paths_.insert(path);
+}
+
+void UnsyncedFiles::sync() {
+  constexpr std::size_t kAtOnce = 8;  // they wait for a disk rather than a core
+  const std::vector paths(paths_.begin(), paths_.end());
+  paths_.clear();
+  std::vector<std::future<void>> shares;
+  for (std::size_t first = 0; first < std::min(kAtOnce, paths.size()); ++first) {
+    shares.push_back(std::async(std::launch::async, [&paths, first] {
+      for (std::size_t at = first; at < paths.size(); at += kAtOnce) flood::sync(paths[at]);
+    }));
+  }
+  for (std::future<void>& share : shares) share.get();
 }
 
 void cannot_write(const fs::path& path, std::string_view reason) {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <mutex>
+#include <set>
 #include <string_view>
 
 namespace flood {
@@ -51,8 +53,19 @@ void remove_side_files(const std::filesystem::path& file);
 void sync_folder(const std::filesystem::path& folder);
 
 // Durably, and cutting nothing off, so that several writers of the same bytes may race.
-void write_file(const std::filesystem::path& path, std::string_view bytes,
-                std::uint64_t offset = 0);
+void write_file(const std::filesystem::path& path, std::string_view bytes);
+
+// As write_file, from any thread, but durable only after `sync`. So many files share a disk's
+// commits, and it works while more are made.
+class UnsyncedFiles {
+ public:
+  void write(const std::filesystem::path& path, std::string_view bytes, std::uint64_t offset = 0);
+  void sync();
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> paths_;
+};
 
 [[noreturn]] void cannot_write(const std::filesystem::path& path, std::string_view reason);
 

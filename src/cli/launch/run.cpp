@@ -14,6 +14,7 @@
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/launch/standard_input.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/launcher.hpp"
@@ -173,6 +174,8 @@ std::string last_words(const Ending& ending, const RunOptions& options) {
 
 int run_job(RunOptions options) {
   raise_descriptor_limit();
+  const Descriptor input =
+      options.job_directory ? Descriptor() : offer_standard_input(launches_remotely(options));
   catch_signals();
   if (launches_locally(options) || launches_remotely(options))
     spare_job_of_this_allocation(options);

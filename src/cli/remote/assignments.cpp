@@ -13,6 +13,7 @@
 #include "cli/remote/results/marks.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
+#include "model/standard_input.hpp"
 #include "os/files/files.hpp"
 #include "os/files/folder_listing.hpp"
 #include "os/net/address.hpp"
@@ -30,7 +31,8 @@ constexpr unsigned kPortsPerBlock = 256;
 // A login over ssh starts with none of the user's variables. These decide what program runs.
 std::map<std::string, std::string> environment_for(const RunOptions& options) {
   std::map<std::string, std::string> environment;
-  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "OMP_NUM_THREADS"}) {
+  for (const char* name :
+       {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "OMP_NUM_THREADS", kInputFileVariable}) {
     if (const char* value = std::getenv(name)) environment[name] = value;
   }
   for (const std::string& name : options.variables) {

@@ -1,0 +1,93 @@
+#include "image/files/reading.hpp"
+
+#include <dirent.h>
+#include <fmt/core.h>
+
+namespace polder::image {
+namespace {
+
+constexpr auto kContent = ObservedLog::Topic::kFileContent;
+
+// Bytes that the job itself may soon overwrite are kept as observed values, and of the others only
+// a digest.
+constexpr std::uint64_t kMostBytesOfSmallFile = std::uint64_t{64} << 10;
+constexpr std::uint64_t kMostKeptBytesInSuperstep = std::uint64_t{64} << 20;
+
+constexpr std::uint64_t kMostBytesOfBeginning = std::uint64_t{64} << 20;
+
+[[noreturn]] void refuse_changed(const std::string& path) {
+  throw UsageError(fmt::format(
+      "{} has changed since the program read it, or is not on this machine, and a worker that "
+      "starts again needs the same bytes. Put the file back, and resume",
+      path));
+}
+
+Digest digest_of_beginning(const Descriptor& file, std::uint64_t size) {
+  return digest_of(bytes_in(read_at(file, 0, std::min(size, kMostBytesOfBeginning))));
+}
+
+const Descriptor& real(OpenFile& file) {
+  if (file.real) return file.real;
+  file.real = open_to_read(file.path);
+  if (!file.real) refuse_changed(file.path);
+  if (const auto& saved = file.beginning;
+      saved && (status_of(file.path).size < saved->file_size ||
+                digest_of_beginning(file.real, saved->file_size) != saved->digest)) {
+    refuse_changed(file.path);
+  }
+  return file.real;
+}
+
+}  // namespace
+
+long read_named(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
+                std::span<char> room) {
+  const bool keeps_bytes =
+      (file.size_at_opening <= kMostBytesOfSmallFile || disk.has_written(file.path)) &&
+      log.spend(room.size(), kMostKeptBytesInSuperstep);
+  const auto read = [&] {
+    const long size = read_into(real(file), offset, room);
+    const std::string_view bytes(room.data(), std::max(size, 0L));
+    if (keeps_bytes) return std::pair(size, std::string(bytes));
+    return std::pair(size, std::string(chars_in(core::bytes_of(digest_of(bytes_in(bytes))[0]))));
+  };
+  const auto first = disk.look_at(file.path, read, kContent);
+  if (keeps_bytes) {
+    first.second.copy(room.data(), room.size());
+  } else if (log.is_replaying() && read() != first) {
+    refuse_changed(file.path);
+  }
+  return first.first;
+}
+
+std::string list_folder(FileSystem& disk, const std::string& path) {
+  disk.require_none_held();
+  return disk.look_at(path, [&] {
+    std::string listing;
+    dirent** entries = nullptr;
+    const int count = ::scandir(path.c_str(), &entries, nullptr, ::alphasort);
+    for (dirent* const found : std::span(entries, std::max(count, 0))) {
+      const std::string name = found->d_name;
+      dirent entry{.d_ino = number_of_path(fmt::format("{}/{}", path, name)),
+                   .d_type = found->d_type};
+      name.copy(entry.d_name, name.size());
+      entry.d_reclen = round_up(offsetof(dirent, d_name) + name.size() + 1, alignof(dirent));
+      entry.d_off = listing.size() + entry.d_reclen;
+      listing += chars_in(core::bytes_of(entry).first(entry.d_reclen));
+      std::free(found);
+    }
+    std::free(entries);
+    return listing;
+  });
+}
+
+void note_beginning(OpenFile& file) {
+  if (file.beginning) return;
+  if (!file.real) file.real = open_to_read(file.path);
+  if (file.real)
+    file.beginning = {file.size_at_opening, digest_of_beginning(file.real, file.size_at_opening)};
+}
+
+std::uint64_t number_of_path(const std::string& path) { return digest_of(bytes_in(path))[0] >> 1; }
+
+}  // namespace polder::image

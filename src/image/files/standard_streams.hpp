@@ -1,0 +1,32 @@
+// Standard input, output and error of the program in an image.
+#pragma once
+
+#include "image/job/observed_log.hpp"
+
+namespace polder::image {
+
+class StandardStreams {
+ public:
+  StandardStreams(ObservedLog& log, int rank) : log_(log), rank_(rank) {}
+
+  // All of the launcher's standard input for rank 0, and nothing for others. Throws UsageError.
+  std::string read_input();
+
+  void write_output(std::string_view text) { output_ += text; }
+  void write_error(std::string_view text);  // at once, unless this is a replay
+
+  bool has_much_output() const;
+  // The whole lines so far, without the last newline. None if there are none.
+  std::optional<std::string> take_lines();
+  void end_last_line();
+  void spill();  // to standard error, when the job cannot print any more
+
+  POLDER_FIELDS(output_)
+
+ private:
+  ObservedLog& log_;
+  int rank_;
+  std::string output_;
+};
+
+}  // namespace polder::image

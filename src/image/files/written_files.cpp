@@ -1,0 +1,123 @@
+#include "image/files/written_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+
+#include "polder/error.hpp"
+
+namespace polder::image {
+namespace {
+
+using enum Change::Kind;
+
+constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
+
+// A log that is opened for each line is small when it is first closed. A frame of results is not,
+// and is seldom opened again.
+constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
+
+}  // namespace
+
+std::string renamed(const std::string& path, const std::string& from, const std::string& to) {
+  return path == from || path.starts_with(from + '/') ? to + path.substr(from.size()) : path;
+}
+
+void WrittenFiles::note(const Change& change, const Outcome& outcome) {
+  if (outcome.result < 0 || change.kind == kCommand) return;
+  folders_.insert(change.kind == kMakeFolder ? change.path : folder_of(change.path));
+  if (change.is_of_content()) note_content(files_[change.path], change, outcome);
+  if (change.kind == kRemove) forget(change.path);
+  if (change.kind == kRename && change.path != change.text) rename(change.path, change.text);
+}
+
+void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
+  file.last = outcome;
+  if (outcome.after.size == 0 && !file.copy) file.copy.emplace();
+  if (change.kind == kAppend) note_size(change.path, outcome.result);
+  if (!file.copy || change.kind == kCreate || change.kind == kSync) return;
+  const std::uint64_t offset = change.kind == kAppend ? outcome.result : change.number;
+  if (offset + change.text.size() > kMostCopiedBytes) {
+    drop_copy(file);
+  } else if (change.kind == kResize) {
+    file.copy->resize(memory_, offset);
+  } else {
+    file.copy->write(memory_, offset, change.text);
+  }
+  if (change.empties()) file.closings = 0;
+}
+
+void WrittenFiles::note_size(const std::string& path, std::uint64_t size) {
+  const auto found = files_.find(path);
+  if (found != files_.end() && found->second.copy && found->second.copy->bytes().size() != size)
+    drop_copy(found->second);
+}
+
+void WrittenFiles::note_closed(const std::string& path) {
+  const auto found = files_.find(path);
+  if (found == files_.end() || !found->second.copy || found->second.closings++ > 0) return;
+  File& file = found->second;
+  closed_bytes_ -= std::exchange(file.counted_bytes, file.copy->bytes().size());
+  closed_bytes_ += file.counted_bytes;
+  if (file.counted_bytes > kMostBytesAtFirstClosing || closed_bytes_ > kMostClosedBytes)
+    drop_copy(file);
+}
+
+void WrittenFiles::drop_copy(File& file) {
+  closed_bytes_ -= std::exchange(file.counted_bytes, 0);
+  if (file.copy) file.copy->resize(memory_, 0);
+  file.copy.reset();
+}
+
+void WrittenFiles::forget(const std::string& path) {
+  folders_.erase(path);
+  if (auto entry = files_.extract(path)) drop_copy(entry.mapped());
+}
+
+void WrittenFiles::rename(const std::string& from, const std::string& to) {
+  forget(to);
+  std::map<std::string, File> moved;
+  for (auto next = files_.lower_bound(from); next != files_.end() && next->first.starts_with(from);
+       next = files_.erase(next)) {
+    moved[renamed(next->first, from, to)] = next->second;
+  }
+  files_.merge(moved);
+  for (const std::string& folder : std::exchange(folders_, {}))
+    folders_.insert(renamed(folder, from, to));
+}
+
+void WrittenFiles::bring_folders() {
+  if (std::exchange(home_, identity_of_folder(".")) == identity_of_folder(".")) return;
+  std::error_code shows_at_the_next_write;
+  for (const std::string& folder : folders_)
+    std::filesystem::create_directories(folder, shows_at_the_next_write);
+}
+
+bool WrittenFiles::bring(const std::string& path) {
+  const auto found = files_.find(path);
+  if (found == files_.end() || found->second.is_here) return true;
+  File& file = found->second;
+  // On the disk where it was written, whatever has become of it is the job's own doing.
+  if (file.last.folder != identity_of_folder(folder_of(path)) || file.closings == 0) {
+    const FileStatus now = status_of(path);
+    if (!now.follows(file.last.after) || now.size < file.last.after.size) {
+      if (!file.copy) return false;
+      const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC,
+                                  file.last.after.mode & ACCESSPERMS));
+      if (!out || write_at(out, 0, file.copy->bytes()) < 0) checked(-1, "cannot write " + path);
+    }
+  }
+  return file.is_here = true;
+}
+
+void WrittenFiles::refuse_lost(const std::string& path) {
+  throw UsageError(fmt::format(
+      "the program goes on with {}, but this machine lacks what was written to it before, and the "
+      "save holds no copy. Copy the file here with its time stamp (cp -p), and resume. Keep large "
+      "files, and those that several ranks write, in a folder that all hosts share",
+      path));
+}
+
+}  // namespace polder::image

@@ -1,0 +1,57 @@
+// The files that a rank has written, for the day when it goes on with them on another disk.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "image/files/change.hpp"
+#include "image/machine/image_buffer.hpp"
+
+namespace polder::image {
+
+// What becomes of a path when a file or folder is renamed.
+std::string renamed(const std::string& path, const std::string& from, const std::string& to);
+
+class WrittenFiles {
+ public:
+  explicit WrittenFiles(AddressSpace& memory) : memory_(memory) {}
+
+  bool has(const std::string& path) const { return files_.contains(path); }
+  void note(const Change& change, const Outcome& outcome);
+  void note_size(const std::string& path, std::uint64_t size);  // which may show other writers
+  void note_closed(const std::string& path);
+
+  // In a new process: makes the folders that the rank had written in, if this is another disk.
+  void bring_folders();
+  // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
+  // written. False if there is no copy either.
+  bool bring(const std::string& path);
+
+  // Throws UsageError.
+  [[noreturn]] static void refuse_lost(const std::string& path);
+
+  POLDER_FIELDS(files_, folders_, home_, closed_bytes_)
+
+ private:
+  struct File {
+    Outcome last;
+    std::optional<ImageBuffer> copy;
+    int closings = 0;                 // since it was emptied
+    std::uint64_t counted_bytes = 0;  // in closed_bytes_
+    bool is_here = false;             // as this process has made sure
+    POLDER_FIELDS(last, copy, closings, counted_bytes)
+  };
+
+  void note_content(File& file, const Change& change, const Outcome& outcome);
+  void drop_copy(File& file);
+  void forget(const std::string& path);
+  void rename(const std::string& from, const std::string& to);
+
+  AddressSpace& memory_;
+  std::map<std::string, File> files_;
+  std::set<std::string> folders_;
+  std::uint64_t home_ = identity_of_folder(".");
+  std::uint64_t closed_bytes_ = 0;
+};
+
+}  // namespace polder::image

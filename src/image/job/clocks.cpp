@@ -1,0 +1,35 @@
+#include "image/job/clocks.hpp"
+
+namespace polder::image {
+namespace {
+
+using namespace std::chrono_literals;
+
+Nanoseconds duration_of(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
+
+}  // namespace
+
+timespec to_timespec(Nanoseconds time) { return {time / 1s, time % 1s / 1ns}; }
+timeval to_timeval(Nanoseconds time) { return {time / 1s, time % 1s / 1us}; }
+
+Nanoseconds Clocks::read_afresh(clockid_t clock) {
+  timespec time{};
+  // A negative number names the processor time of a process or thread, by an id of the image.
+  ::clock_gettime(clock < 0 ? CLOCK_PROCESS_CPUTIME_ID : clock, &time);
+  const Nanoseconds now = duration_of(time);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI) return now;
+  const Nanoseconds last = last_readings_.try_emplace(clock, now).first->second;
+  return now + leads_.try_emplace(clock, last - now).first->second;
+}
+
+Nanoseconds Clocks::read(clockid_t clock) {
+  if (log_.is_replaying()) leads_.erase(clock);
+  const Nanoseconds now = log_.get(ObservedLog::Topic::kClock, [&] { return read_afresh(clock); });
+  return last_readings_[clock] = now;
+}
+
+timespec Clocks::time_until(clockid_t clock, const timespec& moment) {
+  return to_timespec(std::max(duration_of(moment) - read_afresh(clock), 0ns));
+}
+
+}  // namespace polder::image

@@ -1,0 +1,235 @@
+#include "image/job/host.hpp"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "polder/binding.hpp"
+#include "polder/pages.hpp"
+
+namespace polder::image {
+namespace {
+
+// Rises with any change to the saved fields, the observed values or the gate.
+constexpr std::string_view kFormat = "image-1\n";
+
+// How long a rank that fails lets the others print, should they be slow to come to the boundary.
+constexpr std::chrono::seconds kPatienceAtFailure{10};
+
+[[noreturn]] void refuse(const SystemCall& call) {
+  static const std::map<long, std::string_view> kNames{
+#include "system_call_names.inc"
+  };
+  const auto name = kNames.find(call.number);
+  throw UsageError(fmt::format(
+      "the program makes the system call {}(), whose effect no save can hold. MPI and BSPlib "
+      "programs can use memory, threads, clocks and plain files",
+      name != kNames.end() ? std::string(name->second) : std::to_string(call.number)));
+}
+
+// The C library asks so for the cache of users' names, and reads /etc/passwd if there is none.
+bool seeks_name_cache(const SystemCall& call) {
+  return call.number == SYS_socket && call.integer(0) == AF_UNIX &&
+         call.integer(1) == (SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK);
+}
+
+std::string describe_exit(int status) {
+  return fmt::format("the program exited with status {}", status);
+}
+
+}  // namespace
+
+Host::Host(Job& job, Program program)
+    : job_(job), worker_(job.untyped()), program_(std::move(program)) {}
+
+void Host::run() try {
+  core::keep_in_saves(worker_, [this] { return save(); });
+  core::keep_pages_in_saves(worker_, [this] { return memory_.touched_pages(); });
+  const std::optional<std::string> saved = core::saved_blob(worker_);
+  threads_.set_states(saved ? restore(*saved)
+                            : std::vector{load(program_, worker_.job_id(), memory_, code_)});
+  rounds_.begin();
+  begin_superstep();
+  threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
+} catch (const std::exception& error) {
+  fail(error.what());
+}
+
+std::string Host::save() {
+  files_.prepare_save();
+  Encoder out;
+  out.frame.header = kFormat;
+  out(threads_.stop_all(), *this);
+  return std::move(out.frame.header);
+}
+
+std::vector<ThreadState> Host::restore(const std::string& saved) {
+  if (!saved.starts_with(kFormat)) {
+    throw UsageError(
+        "another release of Polder has saved this program's memory. Finish the job with that "
+        "release, or use --start-over");
+  }
+  std::vector<ThreadState> threads;
+  Decoder(std::string_view(saved).substr(kFormat.size()), {})(threads, *this);
+  code_.require_unchanged();
+  if (uses_avx2_ && !has_avx2_and_fma()) {
+    throw UsageError(
+        "the program's libraries have chosen AVX2 and FMA, which this machine's processor lacks. "
+        "Resume without this machine");
+  }
+  memory_.restore([&] { core::load_saved_pages(worker_); });
+  process_calls_.restore();
+  disk_.restore();
+  log_.start();
+  return threads;
+}
+
+long Host::serve(const SystemCall& call) try {
+  while (true) {
+    try {
+      if (const std::optional<long> result = try_to_serve(call)) return *result;
+    } catch (const CallFails& failure) {
+      return -failure.error;
+    } catch (const NeedsBoundary&) {
+      activity_ = {.busy = 1, .outward = streams_.has_much_output()};
+    }
+    pass_boundary();
+  }
+} catch (const std::exception& error) {
+  fail(error.what());
+}
+
+std::optional<long> Host::try_to_serve(const SystemCall& call) {
+  switch (call.number) {
+    case gate::kSystemCall:
+      return serve_request(static_cast<gate::Request>(call[0]), call[1]);
+    case SYS_exit_group:
+      return exit(call.integer(0) & 0xff);
+    case SYS_tgkill:
+      return fail_after_output(
+          fmt::format("the program raised the signal \"{}\"", ::strsignal(call.integer(2))));
+    default:
+      if (rounds_.is_held()) throw NeedsBoundary{};
+      if (const std::optional<long> result = process_calls_.serve(call)) return result;
+      if (const std::optional<long> result = file_calls_.serve(call)) return result;
+      if (seeks_name_cache(call)) return -EACCES;
+      refuse(call);
+  }
+}
+
+std::optional<long> Host::serve_request(gate::Request request, Address argument) {
+  using enum gate::Request;
+  switch (request) {
+    case kStart:
+      log_.start();
+      *at<gate::Place>(argument) = {job_.rank(), job_.ranks()};
+      return 0;
+    case kExchange:
+      return exchange(*at<gate::Exchange>(argument));
+    case kFinalize:
+      has_finalized_ = true;
+      return 0;
+    case kFail:
+      return fail_after_output(at(argument));
+    case kCommand:
+      return disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
+  }
+  throw UsageError("the program's libpolder-mpi is of another release than polder-image");
+}
+
+std::optional<long> Host::exchange(gate::Exchange& exchange) {
+  activity_.busy = 1;
+  if (!exchange.is_sent) {
+    if (disk_.holds_changes()) return std::nullopt;  // nobody may hear of them before their receipt
+    log_.close(rounds_.step());
+    for (const gate::Parcel& parcel : std::span(exchange.parcels, exchange.parcel_count))
+      rounds_.send(parcel.rank, {parcel.bytes, parcel.size});
+    exchange.is_sent = true;
+    // Messages may wait unread since a boundary that another call has passed.
+    activity_.busy = exchange.waiting_call == nullptr || may_have_mail_;
+    return std::nullopt;
+  }
+  if (rounds_.is_held()) return std::nullopt;
+  std::size_t size = 0;
+  rounds_.receive([&](std::string_view bytes) {
+    arrived_.write(memory_, std::exchange(size, size + bytes.size()), bytes);
+  });
+  may_have_mail_ = false;
+  if (size == 0 && exchange.waiting_call != nullptr) {
+    activity_.busy = 0;
+    if (!rounds_.is_stuck()) return std::nullopt;
+    fail(fmt::format("deadlock: {} waits for a message, but every rank waits or has exited",
+                     exchange.waiting_call));
+  }
+  exchange.arrived = arrived_.bytes().data();
+  exchange.arrived_size = size;
+  return 0;
+}
+
+std::nullopt_t Host::exit(int status) {
+  if (status != 0 && !has_finalized_) return fail_after_output(describe_exit(status));
+  exit_status_ = status;
+  streams_.end_last_line();
+  if (!disk_.holds_changes()) disk_.finish();
+  activity_ = {.finished = !disk_.holds_changes()};
+  return std::nullopt;
+}
+
+// A program that gives up has mostly said why, and often on another rank than the first to exit.
+std::nullopt_t Host::fail_after_output(const std::string& message) {
+  if (std::exchange(has_shown_failure_, true)) fail(message);
+  streams_.end_last_line();
+  std::thread([message, last_words = streams_]() mutable {
+    std::this_thread::sleep_for(kPatienceAtFailure);
+    last_words.write_output(message);
+    last_words.spill();
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
+  activity_ = {.busy = 1, .outward = 1};
+  return std::nullopt;
+}
+
+void Host::fail(const std::string& message) {
+  streams_.spill();
+  try {
+    job_.fail(message);
+  } catch (const std::exception&) {  // it has told the agent
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
+void Host::report_crash(int signal, Address instruction) {
+  streams_.spill();
+  fmt::print(stderr, "{} at {}{}\n", ::strsignal(signal), code_.describe(instruction),
+             signal == SIGILL ? ". The code may be for another processor than this machine's" : "");
+}
+
+void Host::pass_boundary() {
+  const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
+  log_.close(rounds_.step());
+  if (disk_.holds_changes()) {
+    std::optional<Receipt> earlier;
+    if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
+    if (!earlier) worker_.await_causes();
+    receipt_ = disk_.release(earlier, is_replaying);
+    activity_.holding = 1;
+  }
+  may_have_mail_ = true;
+  rounds_.pass(std::exchange(activity_, {}));
+  begin_superstep();
+}
+
+void Host::begin_superstep() {
+  memory_.apply_protections();
+  if (rounds_.has_ended()) {
+    if (exit_status_ != 0) fail(describe_exit(exit_status_));
+    job_.finish();
+    std::_Exit(EXIT_SUCCESS);
+  }
+  if (const auto receipt = std::exchange(receipt_, std::nullopt))
+    observe(worker_, rounds_.step(), encode(*receipt).header);
+}
+
+}  // namespace polder::image

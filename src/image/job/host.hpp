@@ -1,0 +1,63 @@
+// Runs a program in an image, as one worker of a job.
+#pragma once
+
+#include "image/files/file_calls.hpp"
+#include "image/job/process_calls.hpp"
+#include "image/job/rounds.hpp"
+#include "image/machine/loader.hpp"
+
+namespace polder::image {
+
+// A system call either has a result, or needs a boundary and is then made again. Saves come at
+// boundaries, so a thread that starts from one simply makes its call again too.
+class Host {
+ public:
+  Host(Job& job, Program program);
+
+  [[noreturn]] void run();
+
+  POLDER_FIELDS(memory_, code_, streams_, disk_, files_, process_calls_, rounds_, arrived_,
+                may_have_mail_, receipt_, uses_avx2_, has_finalized_, has_shown_failure_,
+                exit_status_)
+
+ private:
+  std::string save();
+  std::vector<ThreadState> restore(const std::string& saved);
+
+  long serve(const SystemCall& call);
+  std::optional<long> try_to_serve(const SystemCall& call);
+  std::optional<long> serve_request(gate::Request request, Address argument);
+  std::optional<long> exchange(gate::Exchange& exchange);
+  std::nullopt_t exit(int status);
+  std::nullopt_t fail_after_output(const std::string& message);
+  [[noreturn]] void fail(const std::string& message);
+  void report_crash(int signal, Address instruction);
+
+  void pass_boundary();
+  void begin_superstep();
+
+  Job& job_;
+  core::Worker& worker_;
+  Program program_;
+  AddressSpace memory_;
+  CodeFiles code_;
+  Threads threads_;
+  ObservedLog log_{worker_};
+  StandardStreams streams_{log_, job_.rank()};
+  FileSystem disk_{log_, memory_, worker_.run_id()};
+  Descriptors files_{disk_, streams_, log_, memory_};
+  FileCalls file_calls_{files_, disk_, program_.path};
+  ProcessCalls process_calls_{memory_, code_, threads_, files_, log_};
+  Rounds rounds_{job_, [this] { return streams_.take_lines(); }};
+
+  Activity activity_;               // in this superstep
+  ImageBuffer arrived_;             // messages
+  std::optional<Receipt> receipt_;  // of the last superstep's changes
+  bool may_have_mail_ = false;
+  bool uses_avx2_ = has_avx2_and_fma();
+  bool has_finalized_ = false;
+  bool has_shown_failure_ = false;
+  int exit_status_ = 0;
+};
+
+}  // namespace polder::image

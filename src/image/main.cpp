@@ -1,0 +1,14 @@
+// polder-image PATH NAME [ARGUMENT...]: a program that is linked to libpolder-mpi turns into this
+// as it starts, and is then loaded again, into an image.
+#include <fmt/core.h>
+
+#include "image/job/host.hpp"
+
+int main(int count, char** words) {
+  if (count < 3) {
+    fmt::print(stderr, "polder-image: run a program that polder-mpicc has built, and not this\n");
+    return 2;
+  }
+  polder::Job job;
+  polder::image::Host(job, {words[1], {words + 2, words + count}}).run();
+}

@@ -51,6 +51,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
       : worker_(worker),
         name_(name),
         grid_(plan.grid),
+        has_threads_(plan.options.threads),
         teams_(teams_of(worker, worker.seat_starts(), plan.options.threads)),
         rhythm_(grid_, first_teams(plan.options.threads), plan.options),
         spare_(std::move(spare)),
@@ -94,7 +95,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
   int threads() const override {
     const int rank = worker_.rank();
     const int workers = teams_.is_captain(rank) ? teams_.size(teams_.team_of(rank)) : 1;
-    return std::min(workers, static_cast<int>(usable_cores()));
+    const auto cores = static_cast<int>(usable_cores());
+    const bool is_on_its_own = worker_.job_id() == 0 && worker_.group_size(0) == 1;
+    return is_on_its_own && has_threads_ ? cores : std::min(workers, cores);
   }
 
   core::RawSlice own(core::StepId step) override {
@@ -227,8 +230,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const int rank = worker_.rank();
     is_in_use_ = true;
     if (!captain_ && teams.is_captain(rank)) {
-      const int workers = teams_.size(teams_.team_of(rank));
-      captain_ = std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_);
+      captain_ = std::make_unique<Captain>(worker_, grid_, teams, threads(), rhythm_, fields_);
     }
     return captain_.get();
   }
@@ -273,6 +275,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   core::Worker& worker_;
   std::string name_;
   Grid grid_;
+  bool has_threads_;
   Teams teams_;
   // Hold the cells after a resume on another number of machines, for two more legs.
   std::optional<Teams> former_teams_;

@@ -32,7 +32,7 @@ find_package(cereal REQUIRED)
 # Each folder uses only those before it.
 set(folders src/model src/protocol src/os src/worker src/stencil src/c src/zarr src/control src/agent src/cli)
 if(POLDER_BUILD_EXTRAS)
-  list(APPEND folders src/image src/mpi apps/flood python)
+  list(APPEND folders src/fortran src/image src/mpi apps/flood python)
 endif()
 if(POLDER_BUILD_EXTRAS AND POLDER_BUILD_TESTS)
   enable_testing()

@@ -1,8 +1,11 @@
 # What `cmake --install` puts under a prefix. The tree can be moved: its parts find each other by
 # relative paths, which is also why libraries go to lib/ on every system.
 
-# One shared library for C++, C and Zarr, so that a user's build needs none of our dependencies.
+# One shared library for all languages, so that a user's build needs none of our dependencies.
 set(parts polder_model polder_channel polder_worker polder_c polder_zarr)
+if(POLDER_BUILD_EXTRAS)
+  list(APPEND parts polder_fortran)
+endif()
 list(TRANSFORM parts REPLACE ".+" "$<TARGET_OBJECTS:\\0>" OUTPUT_VARIABLE objects)
 add_library(polder_shared SHARED ${objects})
 target_link_libraries(polder_shared PRIVATE ${parts})

@@ -15,7 +15,6 @@ add_wrapper(mpicxx CXX g++ "")
 # With mpif.h, one subroutine takes buffers of any type.
 add_wrapper(mpifort FC gfortran -fallow-argument-mismatch)
 
-find_program(POLDER_FORTRAN gfortran REQUIRED)
 find_program(POLDER_GENERATOR_PYTHON python3 REQUIRED)
 add_custom_command(
   OUTPUT bindings.cpp mpi.f90 ${includes}/mpif.h
@@ -25,10 +24,11 @@ add_custom_command(
   COMMAND ${POLDER_FORTRAN} -Wall -Werror -fsyntax-only -I${includes} -J${includes} mpi.f90
   DEPENDS fortran/generate.py fortran/by_hand.cpp include/mpi.h
   VERBATIM)
+add_custom_target(polder_mpi_module DEPENDS mpi.f90)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(polder-mpi SHARED ${sources} bindings.cpp)
-add_dependencies(polder-mpi polder-image)
+add_dependencies(polder-mpi polder-image polder_mpi_module)
 target_include_directories(polder-mpi PUBLIC include PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # Every save holds this library and those that it needs, so it brings its part of libstdc++ along.
 # A sanitizer's runtime cannot run in an image.

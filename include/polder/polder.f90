@@ -1,0 +1,250 @@
+! Polder's Fortran interface. docs/fortran.md introduces it. An argument of type(*) takes any kind
+! and rank, and the library checks them. A misuse ends the job with a message.
+module polder
+  use, intrinsic :: iso_c_binding, only: &
+    c_bool, c_char, c_double, c_float, c_int, c_int32_t, c_int64_t
+  implicit none
+  private :: c_bool, c_char, c_double, c_float, c_int, c_int32_t, c_int64_t
+
+  integer, parameter :: POLDER_PUT = 0, POLDER_ADD = 1, POLDER_MIN = 2, POLDER_MAX = 3
+  integer, parameter :: POLDER_OPEN = 0, POLDER_OPEN_IN_POD = 1, POLDER_CLOSED = 2
+  integer, parameter :: POLDER_TO_READ = 0, POLDER_TO_WRITE = 1, POLDER_TO_OVERWRITE = 2
+  integer, parameter :: POLDER_TO_UPDATE = 3
+
+  type, bind(c) :: polder_array
+    integer(c_int), private :: id, element, dimensions
+  end type
+
+  type, bind(c) :: polder_state
+    integer(c_int), private :: id, element
+  end type
+
+  type, bind(c) :: polder_step
+    integer(c_int64_t), private :: id
+    integer(c_int64_t) :: number  ! counts the loop's supersteps, from 0
+    integer(c_int), private :: has_begun
+  end type
+
+  interface
+    subroutine polder_start() bind(c, name='polder_f_start')
+    end subroutine
+
+    subroutine polder_finish() bind(c, name='polder_f_finish')
+    end subroutine
+
+    subroutine polder_fail(message) bind(c, name='polder_f_fail')
+      import
+      character(*, c_char), intent(in) :: message
+    end subroutine
+
+    function polder_rank() bind(c, name='polder_f_rank')
+      import
+      integer(c_int) :: polder_rank
+    end function
+
+    function polder_ranks() bind(c, name='polder_f_ranks')
+      import
+      integer(c_int) :: polder_ranks
+    end function
+
+    function polder_pod_level() bind(c, name='polder_f_pod_level')
+      import
+      integer(c_int) :: polder_pod_level
+    end function
+
+    ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
+    function polder_declare_array(name, mold, upper, lower, halo, access, per_pod) &
+      bind(c, name='polder_f_declare_array')
+      import
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: mold(..), upper(..)
+      type(*), intent(in), optional :: lower(..)
+      integer(c_int), intent(in), optional :: halo, access
+      type(*), intent(in), optional :: per_pod(..)
+      type(polder_array) :: polder_declare_array
+    end function
+
+    function polder_declare_state(name, initial) bind(c, name='polder_f_declare_state')
+      import
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: initial(..)
+      type(polder_state) :: polder_declare_state
+    end function
+
+    subroutine polder_declare_input(path) bind(c, name='polder_f_declare_input')
+      import
+      character(*, c_char), intent(in) :: path
+    end subroutine
+
+    ! The bounds of this worker's own cells.
+    subroutine polder_tile(array, lower, upper) bind(c, name='polder_f_tile')
+      import
+      type(polder_array), intent(in) :: array
+      type(*), intent(inout) :: lower(..), upper(..)
+    end subroutine
+
+    function polder_owner(array, at) bind(c, name='polder_f_owner')
+      import
+      type(polder_array), intent(in) :: array
+      type(*), intent(in) :: at(..)
+      integer(c_int) :: polder_owner
+    end function
+
+    ! For `do while (polder_next(step))`. With no count it runs until polder_end_loop, and with no
+    ! level it is the job's.
+    function polder_loop(count, level) bind(c, name='polder_f_loop')
+      import
+      type(*), intent(in), optional :: count(..)
+      integer(c_int), intent(in), optional :: level
+      type(polder_step) :: polder_loop
+    end function
+
+    function polder_next(step) bind(c, name='polder_f_next')
+      import
+      type(polder_step), intent(inout) :: step
+      logical(c_bool) :: polder_next
+    end function
+
+    subroutine polder_end_loop(step) bind(c, name='polder_f_end_loop')
+      import
+      type(polder_step), intent(in) :: step
+    end subroutine
+
+    subroutine polder_arrive(step) bind(c, name='polder_f_arrive')
+      import
+      type(polder_step), intent(in) :: step
+    end subroutine
+
+    subroutine polder_wait(step) bind(c, name='polder_f_wait')
+      import
+      type(polder_step), intent(in) :: step
+    end subroutine
+
+    ! Stands for a step outside all loops.
+    function polder_job() bind(c, name='polder_f_job')
+      import
+      type(polder_step) :: polder_job
+    end function
+
+    ! One cell, or the box that starts there and has the shape of `values`.
+    subroutine polder_read(step, array, at, values) bind(c, name='polder_f_read')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      type(*), intent(in) :: at(..)
+      type(*), intent(inout) :: values(..)
+    end subroutine
+
+    subroutine polder_write(step, array, operation, at, values) bind(c, name='polder_f_write')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: operation
+      type(*), intent(in) :: at(..), values(..)
+    end subroutine
+
+    ! points(:, i) is the place of values(i).
+    subroutine polder_gather(step, array, points, values) bind(c, name='polder_f_gather')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      type(*), intent(in) :: points(..)
+      type(*), intent(inout) :: values(..)
+    end subroutine
+
+    subroutine polder_scatter(step, array, operation, points, values) &
+      bind(c, name='polder_f_scatter')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: operation
+      type(*), intent(in) :: points(..), values(..)
+    end subroutine
+
+    subroutine polder_get(step, state, value) bind(c, name='polder_f_get')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_state), intent(in) :: state
+      type(*), intent(inout) :: value(..)
+    end subroutine
+
+    subroutine polder_set(step, state, value) bind(c, name='polder_f_set')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_state), intent(in) :: state
+      type(*), intent(in) :: value(..)
+    end subroutine
+
+    subroutine polder_reduce(step, state, operation, values) bind(c, name='polder_f_reduce')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_state), intent(in) :: state
+      integer(c_int), value :: operation
+      type(*), intent(in) :: values(..)
+    end subroutine
+
+    subroutine polder_broadcast(step, state, value, root) bind(c, name='polder_f_broadcast')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_state), intent(in) :: state
+      type(*), intent(in) :: value(..)
+      integer(c_int), value :: root
+    end subroutine
+
+    subroutine polder_keep(variable) bind(c, name='polder_f_keep')
+      type(*), target :: variable(..)
+    end subroutine
+
+    subroutine polder_release(variable) bind(c, name='polder_f_release')
+      type(*), target :: variable(..)
+    end subroutine
+
+    ! The program has just set `values` from a clock or the like. A replay gets the first ones back.
+    subroutine polder_observe(step, values) bind(c, name='polder_f_observe')
+      import
+      type(polder_step), intent(in) :: step
+      type(*), intent(inout) :: values(..)
+    end subroutine
+
+    subroutine polder_print(step, line) bind(c, name='polder_f_print')
+      import
+      type(polder_step), intent(in) :: step
+      character(*, c_char), intent(in) :: line
+    end subroutine
+  end interface
+
+  ! Points at this worker's tile, with its global bounds. To read, the bounds take in the halo.
+  interface polder_view
+    subroutine polder_view_int32(step, array, mode, cells) bind(c, name='polder_f_view_int32')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: mode
+      integer(c_int32_t), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_int64(step, array, mode, cells) bind(c, name='polder_f_view_int64')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: mode
+      integer(c_int64_t), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_real32(step, array, mode, cells) bind(c, name='polder_f_view_real32')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: mode
+      real(c_float), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_real64(step, array, mode, cells) bind(c, name='polder_f_view_real64')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_array), intent(in) :: array
+      integer(c_int), value :: mode
+      real(c_double), pointer, intent(out) :: cells(..)
+    end subroutine
+  end interface
+end module

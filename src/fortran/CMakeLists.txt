@@ -1,0 +1,9 @@
+# The module has only interfaces, so this needs gfortran's header, but not its library.
+find_program(POLDER_FORTRAN gfortran REQUIRED)
+execute_process(COMMAND ${POLDER_FORTRAN} -print-file-name=include/ISO_Fortran_binding.h
+                OUTPUT_VARIABLE header OUTPUT_STRIP_TRAILING_WHITESPACE)
+configure_file(${header} ISO_Fortran_binding.h COPYONLY)
+
+add_library(polder_fortran STATIC argument.cpp calls.cpp)
+target_include_directories(polder_fortran SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(polder_fortran PUBLIC polder_c)

@@ -5,5 +5,5 @@ execute_process(COMMAND ${POLDER_FORTRAN} -print-file-name=include/ISO_Fortran_b
 configure_file(${header} ISO_Fortran_binding.h COPYONLY)
 
 add_library(polder_fortran STATIC argument.cpp calls.cpp)
-target_include_directories(polder_fortran SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_include_directories(polder_fortran SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(polder_fortran PUBLIC polder_c)

@@ -83,6 +83,12 @@ def check_everything(user):
     user.run("cc heat.c -o heat-pc $(pkg-config --cflags --libs polder)")
     assert user.run("./heat-pc 16 2") == user.run("build/heat-c 16 2") != ""
     assert user.run("build/heat3d 20 9") == user.run("/usr/bin/python3 heat3d.py 20 9") != ""
+    module = "$(pkg-config --variable=fortran_module polder)"
+    user.run(f"gfortran {module} heat.f90 -o heat-f $(pkg-config --cflags --libs polder)")
+    assert user.run("./heat-f").startswith("hottest")
+    user.run("polder-mpifort heat_mpi.f90 -o heat-mpi")
+    together = user.run(f"polder run {PROTECTED} --dir mpi -- ./heat-mpi 64 40")
+    assert together == user.run("./heat-mpi 64 40") != ""
     check_programs(user, "build/heat", "/usr/bin/python3 heat.py")
 
 

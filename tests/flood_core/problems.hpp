@@ -50,12 +50,15 @@ inline Problem with_weather(Problem problem) {
                              },
                          .times = {1, 3.1, 3.2, 20, 31},
                          .rates =
-                             [](std::size_t period, std::span<const Pixel> pixels) {
+                             [](std::size_t period, std::span<const PixelRun> runs) {
                                std::vector<double> rates;
-                               for (const auto& [row, column] : pixels) {
-                                 const std::uint64_t draw =
-                                     mix(mix(mix(period) + row) + column) % 12;
-                                 rates.push_back(draw < 3 ? 3e-4 * static_cast<double>(draw) : 0);
+                               for (const PixelRun& run : runs) {
+                                 for (Index at = 0; at < run.count; ++at) {
+                                   const auto [row, column] = run[at];
+                                   const std::uint64_t draw =
+                                       mix(mix(mix(period) + row) + column) % 12;
+                                   rates.push_back(draw < 3 ? 3e-4 * static_cast<double>(draw) : 0);
+                                 }
                                }
                                return rates;
                              }}};

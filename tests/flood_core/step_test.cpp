@@ -38,8 +38,10 @@ RainGrid even_grid(const Problem& problem, double rate) {
   return {problem.grid(),
           [](Index, Index) { return Pixel(); },
           {0, problem.duration},
-          [rate](std::size_t, std::span<const Pixel> pixels) {
-            return std::vector(pixels.size(), rate);
+          [rate](std::size_t, std::span<const PixelRun> runs) {
+            std::vector<double> rates;
+            for (const PixelRun& run : runs) rates.insert(rates.end(), run.count, rate);
+            return rates;
           }};
 }
 

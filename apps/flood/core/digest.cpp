@@ -2,13 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <bit>
 
 #include "core/mix.hpp"
+#include "core/parallel.hpp"
 
 namespace flood {
 
-std::uint64_t digest(const WaterView& water, const Window& window) {
+namespace {
+
+std::uint64_t digest_of_part(const WaterView& water, const Window& window) {
   std::uint64_t sum = 0;
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index column = window.left; column < window.right; ++column) {
@@ -23,6 +27,14 @@ std::uint64_t digest(const WaterView& water, const Window& window) {
       sum += mix(faces ^ bits(water.depth));
     }
   }
+  return sum;
+}
+
+}  // namespace
+
+std::uint64_t digest(const WaterView& water, const Window& window) {
+  std::atomic<std::uint64_t> sum = 0;
+  for_each_part(window, [&](const Window& part) { sum += digest_of_part(water, part); });
   return sum;
 }
 

@@ -3,28 +3,28 @@
 #include <algorithm>
 #include <cstring>
 
+#include "core/parallel.hpp"
 #include "core/resumed_water.hpp"
 
 namespace flood {
 namespace {
 
-// Calls `action(row, a row of the field's values)` for a window inside the grid, in little memory.
+// Calls `action(row, left, some of the field's values from there)` for a window inside the grid, on
+// all threads and in little memory.
 template <class Action>
-void for_each_row(const Field& field, const Window& window, Action action) {
-  std::vector<float> values;
-  for (const Window& cells : bands_of(window)) {
-    values.resize(cells.size());
-    const Plane<float> band{values.data(), cells};
-    field(cells, values);
-    for (Index row = cells.top; row < cells.bottom; ++row) {
-      action(row, std::span<const float>(band.at(row, window.left), window.columns()));
-    }
-  }
+void for_each_run(const Field& field, const Window& window, Action action) {
+  for_each_part(window, [&](const Window& part) {
+    std::vector<float> values(part.size());
+    field(part, values);
+    for (Index row = part.top; row < part.bottom; ++row)
+      action(row, part.left,
+             std::span(values).subspan((row - part.top) * part.columns(), part.columns()));
+  });
 }
 
 void read_into(const Plane<float>& plane, const Field& field) {
-  for_each_row(field, plane.window, [&](Index row, std::span<const float> values) {
-    std::ranges::copy(values, plane.at(row, plane.window.left));
+  for_each_run(field, plane.window, [&](Index row, Index left, std::span<const float> values) {
+    std::ranges::copy(values, plane.at(row, left));
   });
 }
 
@@ -84,9 +84,9 @@ bool has_masks(const Problem& problem) {
 void read_bed(const Problem& problem, const Plane<float>& bed) { read_into(bed, problem.bed); }
 
 void read_roughness(const Problem& problem, const Plane<float>& roughness) {
-  for_each_row(problem.manning_field, roughness.window,
-               [&](Index row, std::span<const float> values) {
-                 std::ranges::transform(values, roughness.at(row, roughness.window.left),
+  for_each_run(problem.manning_field, roughness.window,
+               [&](Index row, Index left, std::span<const float> values) {
+                 std::ranges::transform(values, roughness.at(row, left),
                                         [](float manning) { return manning * manning; });
                });
 }
@@ -99,24 +99,22 @@ void read_masks(const Problem& problem, const Plane<CoastPlace>& masks) {
   fill(masks, CoastPlace());
   std::size_t first_point = 0;
   for (const Level& level : problem.levels) {
-    const auto mark_row = [&](Index row, std::span<const float> values) {
-      for (Index column = masks.window.left; const float value : values) {
+    const auto mark_row = [&](Index row, Index left, std::span<const float> values) {
+      for (Index column = left; const float value : values) {
         if (value != 0) *masks.at(row, column) = nearest_place(level, first_point, row, column);
         ++column;
       }
     };
-    if (!level.edge) for_each_row(level.mask, masks.window, mark_row);
+    if (!level.edge) for_each_run(level.mask, masks.window, mark_row);
     first_point += level.points.size();
   }
 }
 
 void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water) {
-  read_initial_depth(problem, bed, water.depth);
-  if (!problem.earlier.east) return;
-  const Window cells = water.depth.window;
-  for (const Window& band : bands_of(cells)) {
-    read_earlier_faces(problem, water.part(band));
-  }
+  for_each_part(water.depth.window, [&](const Window& part) {
+    read_initial_depth(problem, bed, water.depth.part(part));
+    if (problem.earlier.east) read_earlier_faces(problem, water.part(part));
+  });
 }
 
 void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const HazardPeaks& hazards) {

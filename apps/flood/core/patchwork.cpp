@@ -4,21 +4,8 @@
 #include <map>
 
 namespace flood {
-namespace {
 
-// The first column after `left` that is under another pixel, or else `right`.
-Index end_of_run(const RainGrid& rain, Index row, Index left, Index right) {
-  const Pixel pixel = rain.pixel_over(row, left);
-  while (right - left > 1) {
-    const Index middle = (left + right) / 2;
-    (rain.pixel_over(row, middle) == pixel ? left : right) = middle;
-  }
-  return right;
-}
-
-}  // namespace
-
-Patchwork::Patchwork(std::span<const Window> boxes) : bounds_(boxes.begin(), boxes.end()) {
+Patchwork::Patchwork(std::span<const Window> boxes) {
   for (const Window& box : boxes) cells_ = cells_ | box;
   make_strips();
   std::vector<std::vector<std::size_t>> patches_in(strips_.size());
@@ -42,34 +29,6 @@ Patchwork::Patchwork(std::span<const Window> boxes) : bounds_(boxes.begin(), box
                     });
     }
     for (auto& [bottom, runs] : runs_above) strips_[strip].push_back({bottom, std::move(runs)});
-  }
-}
-
-Patchwork::Patchwork(const RainGrid& rain, const Window& cells) : cells_(cells & rain.cells) {
-  make_strips();
-  std::map<Pixel, std::size_t> patches;
-  for (std::size_t strip = 0; strip < strips_.size(); ++strip) {
-    const Window part = strip_cells(strip);
-    std::vector<Band>& bands = strips_[strip];
-    for (Index row = part.top; row < part.bottom; ++row) {
-      const auto goes_on = [&](const Run& run) {
-        return rain.pixel_over(row, run.left) == pixels_[run.patch] &&
-               rain.pixel_over(row, run.right - 1) == pixels_[run.patch];
-      };
-      if (bands.empty() || !std::ranges::all_of(bands.back().runs, goes_on)) {
-        std::vector<Run>& runs = bands.emplace_back().runs;
-        for (Index left = part.left; left < part.right; left = runs.back().right) {
-          const auto [found, is_new] = patches.emplace(rain.pixel_over(row, left), patches.size());
-          if (is_new) pixels_.push_back(found->first);
-          runs.push_back({left, end_of_run(rain, row, left, part.right), found->second});
-        }
-        bounds_.resize(pixels_.size());
-      }
-      bands.back().bottom = row + 1;
-      for (const auto& [left, right, patch] : bands.back().runs) {
-        bounds_[patch] = bounds_[patch] | Window{row, left, row + 1, right};
-      }
-    }
   }
 }
 

@@ -24,12 +24,7 @@ class Patchwork {
   // Each box is a patch. They may overlap.
   explicit Patchwork(std::span<const Window> boxes);
 
-  // Each pixel over these cells of the rain is a patch.
-  Patchwork(const RainGrid& rain, const Window& cells);
-
-  const Window& cells() const { return cells_; }                 // around all patches
-  const std::vector<Window>& bounds() const { return bounds_; }  // by patch
-  const std::vector<Pixel>& pixels() const { return pixels_; }   // by patch, of a grid
+  const Window& cells() const { return cells_; }  // around all patches
 
   // For one of cells(). The bands below follow it in memory.
   const Band* band_at(Index row, Index column) const;
@@ -41,8 +36,6 @@ class Patchwork {
 
   Window cells_;
   std::vector<std::vector<Band>> strips_;
-  std::vector<Window> bounds_;
-  std::vector<Pixel> pixels_;
 };
 
 }  // namespace flood

@@ -25,7 +25,8 @@ struct InputError : std::runtime_error {
 inline constexpr float kWall = 1e30F;
 
 // Fills `values`, row by row, for a window inside the grid. A cell's value must not depend on the
-// window, because each worker reads its own, and reads it again after a rollback.
+// window, because each worker reads its own, and reads it again after a rollback. Several threads
+// may call it at once.
 using Field = std::function<void(const Window& window, std::span<float> values)>;
 
 enum class Edge { kNorth, kSouth, kWest, kEast };
@@ -102,20 +103,29 @@ struct Pixel {
   auto operator<=>(const Pixel&) const = default;
 };
 
+// Some pixels in a row.
+struct PixelRun {
+  Pixel first;
+  Index count = 0;
+
+  Pixel operator[](Index at) const { return {first.row, first.column + at}; }
+};
+
 inline constexpr Index kStripColumns = 128;
 
 // Rain on a grid of its own, as from a radar, which is read only where and when it is needed.
 struct RainGrid {
   Window cells;  // walls among them get none
 
-  // Along a row, and between two multiples of kStripColumns, a pixel's cells have no gap.
+  // Along a row, and between two multiples of kStripColumns, it moves at an even pace.
   std::function<Pixel(Index row, Index column)> pixel_over;
 
   // Period n runs from times[n] to times[n + 1]. They never fall. It is dry before and after.
   std::vector<double> times;
 
-  // In m/s, not negative. A pixel's rate must not depend on the others. Throws InputError.
-  std::function<std::vector<double>(std::size_t period, std::span<const Pixel> pixels)> rates;
+  // In m/s, from 0 to a kilometre in the period. A pixel's rate must not depend on the others. Any
+  // thread may ask. Throws InputError.
+  std::function<std::vector<double>(std::size_t period, std::span<const PixelRun> pixels)> rates;
 
   std::vector<std::size_t> gaps;  // the periods that are dry only because its file lacks them
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <set>
 
 #include "core/cell_loops.hpp"
 #include "core/grains.hpp"
@@ -87,6 +86,10 @@ void narrow(Spell& spell, const std::vector<double>& times, double time) {
 }  // namespace
 
 Volume Shower::fall(const GroundView& ground, const Plane<float>& depth, const Window& box) const {
+  if (spell->map) {
+    return volume_of(static_cast<float>(scheme::kGrain)) *
+           spell->map->fall(from - spell->from, until - spell->from, ground.bed, depth, box);
+  }
   const Window cells = box & spell->patchwork->cells();
   Volume total = 0;
   for (Index left = cells.left; left < cells.right; left += kernel::kRainColumns) {
@@ -97,31 +100,24 @@ Volume Shower::fall(const GroundView& ground, const Plane<float>& depth, const W
 }
 
 Rainfall::Rainfall(const Problem& problem)
-    : problem_(problem), sources_(1 + problem.rain_grids.size()) {
+    : problem_(problem), spells_(1 + problem.rain_grids.size()) {
   std::vector<Window> boxes;
   for (const Rain& rain : problem.rains) {
     boxes.push_back(rain.cells);
     totals_.emplace_back(rain.rate);
   }
-  sources_[0].patchwork = std::make_shared<Patchwork>(boxes);
+  boxes_ = std::make_shared<Patchwork>(boxes);
 }
 
 std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
-  if ((cells | held_) != held_) {
-    // With a margin, since a machine's cells keep moving a little.
-    held_ = cells.grown(kStripColumns + std::min(cells.rows(), cells.columns()) / 8);
-    std::fill(sources_.begin() + 1, sources_.end(), Source());
-  }
   std::vector<Shower> showers;
-  for (std::size_t source = 0; source < sources_.size(); ++source) {
-    auto& [patchwork, spell] = sources_[source];
+  for (std::size_t source = 0; source < spells_.size(); ++source) {
+    std::shared_ptr<const Spell>& spell = spells_[source];
     for (double time = tick.start; time < tick.end(); time = spell->until) {
-      if (!spell || time < spell->from || time >= spell->until) {
-        Spell next = source == 0 ? spell_of_boxes(time) : spell_of_grid(source - 1, time);
-        for (std::size_t patch = 0; patch < next.falls.size(); ++patch) {
-          if (next.falls[patch].rate > 0) next.wet.push_back(patchwork->bounds()[patch]);
-        }
-        spell = std::make_shared<Spell>(std::move(next));
+      if (!spell || time < spell->from || time >= spell->until ||
+          (spell->map && !spell->map->covers(cells))) {
+        spell = std::make_shared<Spell>(source == 0 ? spell_of_boxes(time)
+                                                    : spell_of_grid(source - 1, time, cells));
       }
       if (!spell->wet.empty()) showers.push_back({spell, time, std::min(spell->until, tick.end())});
     }
@@ -130,41 +126,26 @@ std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
 }
 
 Spell Rainfall::spell_of_boxes(double time) const {
-  Spell spell{-kForever, kForever, sources_[0].patchwork};
+  Spell spell{-kForever, kForever, boxes_};
   for (std::size_t box = 0; box < totals_.size(); ++box) {
     narrow(spell, problem_.rains[box].rate.times, time);
     spell.falls.push_back(totals_[box].accrual_at(time));
+    if (spell.falls.back().rate > 0) spell.wet.push_back(problem_.rains[box].cells);
   }
   return spell;
 }
 
 // Each period is rounded to grains by itself, so that nobody has to read the ones before it.
-Spell Rainfall::spell_of_grid(std::size_t grid, double time) {
+Spell Rainfall::spell_of_grid(std::size_t grid, double time, const Window& cells) const {
   const RainGrid& rain = problem_.rain_grids[grid];
   Spell spell{-kForever, kForever};
   narrow(spell, rain.times, time);
-  if (spell.from == -kForever || spell.until == kForever || (rain.cells & held_).empty())
-    return spell;
-  std::shared_ptr<const Patchwork>& patchwork = sources_[1 + grid].patchwork;
-  if (!patchwork) patchwork = std::make_shared<Patchwork>(rain, held_);
-  spell.patchwork = patchwork;
+  if (spell.from == -kForever || spell.until == kForever) return spell;
   const auto period = std::ranges::upper_bound(rain.times, time) - rain.times.begin() - 1;
-  for (const double rate : rain.rates(period, spell.patchwork->pixels())) {
-    spell.falls.push_back({.since = spell.from, .rate = rate});
-  }
+  const Spell* const last = spells_[1 + grid].get();
+  const bool has_moved = last && last->map && last->from == spell.from;
+  spell.wet = spell.map.emplace(rain, period, cells, has_moved ? &*last->map : nullptr).wet();
   return spell;
-}
-
-void check_rain_grid(const RainGrid& rain, const Window& cells) {
-  constexpr Index kRowsAtOnce = 1024;  // the patchwork of a whole country would fill the memory
-  std::set<Pixel> found;
-  for (Index top = cells.top; top < cells.bottom; top += kRowsAtOnce) {
-    const Patchwork patchwork(rain, cells.rows_between(top, top + kRowsAtOnce));
-    found.insert(patchwork.pixels().begin(), patchwork.pixels().end());
-  }
-  if (found.empty()) return;
-  const std::vector<Pixel> pixels(found.begin(), found.end());
-  for (std::size_t period = 0; period + 1 < rain.times.size(); ++period) rain.rates(period, pixels);
 }
 
 void check_rain_grids(const Problem& problem, const Window& cells) {

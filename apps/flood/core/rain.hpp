@@ -6,6 +6,7 @@
 #include "core/clock.hpp"
 #include "core/ground.hpp"
 #include "core/patchwork.hpp"
+#include "core/rain_map.hpp"
 #include "core/volume.hpp"
 
 namespace flood {
@@ -14,9 +15,10 @@ namespace flood {
 struct Spell {
   double from = 0;
   double until = 0;
-  std::shared_ptr<const Patchwork> patchwork;
-  std::vector<Accrual> falls;  // by patch, in m
-  std::vector<Window> wet;     // around the patches on which it rains
+  std::shared_ptr<const Patchwork> patchwork;  // of the boxes
+  std::vector<Accrual> falls;                  // by box, in m
+  std::optional<RainMap> map;                  // of a grid
+  std::vector<Window> wet;                     // around the cells on which it rains
 };
 
 // The part of a spell that falls in one step.
@@ -29,8 +31,7 @@ struct Shower {
   Volume fall(const GroundView& ground, const Plane<float>& depth, const Window& box) const;
 };
 
-// All of a problem's rain. It holds the present spells, and of a grid only the pixels that are
-// near.
+// All of a problem's rain. It holds the present spells, and of a grid only what falls on the cells.
 class Rainfall {
  public:
   explicit Rainfall(const Problem& problem);
@@ -40,23 +41,15 @@ class Rainfall {
 
  private:
   Spell spell_of_boxes(double time) const;
-  Spell spell_of_grid(std::size_t grid, double time);
+  Spell spell_of_grid(std::size_t grid, double time, const Window& cells) const;
 
   const Problem& problem_;
   std::vector<RunningTotal> totals_;  // by box
 
-  // The boxes, and then each grid.
-  struct Source {
-    std::shared_ptr<const Patchwork> patchwork;
-    std::shared_ptr<const Spell> spell;
-  };
-  std::vector<Source> sources_;
-  Window held_;  // by the grids' patchworks
+  std::shared_ptr<const Patchwork> boxes_;
+  std::vector<std::shared_ptr<const Spell>> spells_;  // of the boxes, and then of each grid
 };
 
-// Reads all that the grids of rain have for these cells, so that a hole in the last hour stops a
-// forecast before its first step. Throws InputError.
-void check_rain_grid(const RainGrid& rain, const Window& cells);
-void check_rain_grids(const Problem& problem, const Window& cells);
+void check_rain_grids(const Problem& problem, const Window& cells);  // as check_rain_grid
 
 }  // namespace flood

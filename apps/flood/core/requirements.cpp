@@ -1,5 +1,9 @@
 #include "core/requirements.hpp"
 
+#include <mutex>
+
+#include "core/parallel.hpp"
+
 namespace flood {
 namespace {
 
@@ -23,17 +27,24 @@ void for_each_requirement(const Problem& problem, std::span<const Finding> findi
 }  // namespace
 
 std::vector<Finding> search_cells(const Problem& problem, const Window& cells) {
-  std::vector<Finding> findings;
+  std::vector<const Requirement::Search*> searches;
   for (const Requirement& requirement : problem.requirements) {
-    for (const Requirement::Search& search : requirement.searches) {
-      Finding& least = findings.emplace_back();
-      for (const Window& band : bands_of(cells)) {
-        least = std::min(least, search(band));
-        if (least.value == Finding::kEnough) break;
+    for (const Requirement::Search& search : requirement.searches) searches.push_back(&search);
+  }
+  std::vector<Finding> least(searches.size());
+  std::mutex mutex;
+  for_each_part(cells, [&](const Window& part) {
+    for (std::size_t at = 0; at < searches.size(); ++at) {
+      for (const Window& band : bands_of(part)) {
+        if (const std::scoped_lock lock(mutex); least[at].value == Finding::kEnough) break;
+        const Finding found = (*searches[at])(band);
+        const std::scoped_lock lock(mutex);
+        least[at] =
+            std::min(least[at], found.value == Finding::kEnough ? Finding{found.value} : found);
       }
     }
-  }
-  return findings;
+  });
+  return least;
 }
 
 void check_findings(const Problem& problem, std::span<const Finding> findings) {

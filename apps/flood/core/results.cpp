@@ -1,6 +1,5 @@
 #include "core/results.hpp"
 
-#include <bit>
 #include <random>
 
 #include "core/problem.hpp"
@@ -11,10 +10,12 @@ namespace {
 // Each block is a file of each layer, which argues for large ones. But a block that several
 // machines hold must be brought together, and each thread needs a few.
 Index block_side(const Window& grid) {
-  constexpr Index kBlocksAlong = 16;
-  const auto side =
-      static_cast<std::uint64_t>(std::min(grid.rows(), grid.columns()) / kBlocksAlong);
-  return std::clamp<Index>(static_cast<Index>(std::bit_floor(side)), 256, 2048);
+  constexpr std::size_t kEnoughBlocks = 64;
+  constexpr std::size_t kMostBlocks = 8192;
+  const auto count = [&](Index side) { return grid.size() / (side * side); };
+  Index side = count(512) < kEnoughBlocks ? 256 : 512;
+  while (side < 2048 && count(side) > kMostBlocks) side *= 2;
+  return side;
 }
 
 }  // namespace

@@ -13,12 +13,6 @@ constexpr Index kLeastRows = 16;
 constexpr Index kColumnsPerRow = 16;
 constexpr std::size_t kMostBlocks = 1 << 16;
 
-Index block_rows(const Window& grid) {
-  Index rows = kLeastRows;
-  while (grid.size() > kMostBlocks * rows * rows * kColumnsPerRow) rows *= 2;
-  return rows;
-}
-
 std::vector<double> cut_out(const std::vector<double>& values, const Window& of,
                             const Window& part) {
   const Plane<const double> plane{values.data(), of};
@@ -38,10 +32,17 @@ CheckedBlocks::CheckedBlocks(const std::string& path, std::string_view reading) 
   first_number_ = fingerprint.value();
 }
 
+Index CheckedBlocks::block_rows(const Window& grid) {
+  Index rows = kLeastRows;
+  while (grid.size() > kMostBlocks * rows * rows * kColumnsPerRow) rows *= 2;
+  return rows;
+}
+
 std::vector<double> CheckedBlocks::read(const Window& window, const Window& grid,
                                         const Decode& decode) {
   if ((window & held_) != window) load(window, grid, decode);
-  std::vector<double> cells = cut_out(values_, held_, window);
+  std::vector<double> cells =
+      window == held_ ? std::move(values_) : cut_out(values_, held_, window);
   if (2 * window.size() > held_.size()) {
     held_ = {};
     values_ = std::vector<double>();

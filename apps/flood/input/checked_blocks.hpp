@@ -18,6 +18,7 @@ class CheckedBlocks {
   // `reading` tells apart the ways in which one file can be decoded.
   CheckedBlocks(const std::string& path, std::string_view reading);
 
+  static Index block_rows(const Window& grid);
   std::vector<double> read(const Window& window, const Window& grid, const Decode& decode);
 
  private:

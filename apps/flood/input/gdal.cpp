@@ -15,6 +15,11 @@ void start_gdal() {
   }();
 }
 
+void make_room_for_readers(std::size_t count) {
+  const auto bytes = static_cast<GIntBig>(count) * (16 << 20);
+  if (bytes > GDALGetCacheMax64()) GDALSetCacheMax64(bytes);
+}
+
 GdalErrors::GdalErrors() {
   CPLPushErrorHandlerEx(
       [](CPLErr level, CPLErrorNum /*number*/, const char* message) {

@@ -16,6 +16,16 @@ inline bool is_customary_mark(double value) {
        6999,   7999,    32767,    32768, 2147483648.0F});
   constexpr auto kOthers = std::to_array<float>({-9, -128, -1000, -10000, 255, 65535});
   const auto single = static_cast<float>(value);
+  // They are searched for among millions of heights, few of which come near one.
+  static constexpr auto kHasWholePart = [=] {
+    std::array<bool, 10'001> has{};
+    for (const float mark : kEitherSign) has[static_cast<int>(std::min(mark, 1e4F))] = true;
+    for (const float mark : kOthers)
+      has[static_cast<int>(std::min(std::max(mark, -mark), 1e4F))] = true;
+    return has;
+  }();
+  if (std::isnan(single) || !kHasWholePart[static_cast<int>(std::min(std::abs(single), 1e4F))])
+    return false;
   return std::ranges::count(kEitherSign, std::abs(single)) + std::ranges::count(kOthers, single) >
          0;
 }

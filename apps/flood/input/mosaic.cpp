@@ -29,11 +29,36 @@ void require_heights(GDALDataset& tile, const Heights& heights, const RasterFile
   }
 }
 
+bool has_only(const CPLXMLNode& node, std::initializer_list<std::string_view> names) {
+  for (const CPLXMLNode* child = node.psChild; child != nullptr; child = child->psNext) {
+    if (std::ranges::count(names, child->pszValue) == 0) return false;
+  }
+  return true;
+}
+
+bool is_plain_source(const CPLXMLNode& source) {
+  const bool is_complex = source.pszValue == std::string_view("ComplexSource");
+  return CPLGetXMLValue(&source, "SourceBand", "1") == std::string_view("1") &&
+         has_only(source, {"SourceFilename", "SourceBand", "SourceProperties", "SrcRect", "DstRect",
+                           is_complex ? "NODATA" : ""});
+}
+
+bool is_plain_band(const CPLXMLNode* band) {
+  return band != nullptr &&
+         has_only(*band, {"dataType", "band", "blockXSize", "blockYSize", "Description", "Metadata",
+                          "Histograms", "NoDataValue", "ColorInterp", "UnitType", "Scale", "Offset",
+                          "SimpleSource", "ComplexSource"});
+}
+
 }  // namespace
 
 Mosaic::Mosaic(GDALDataset& dataset)
     : scale_(dataset.GetRasterBand(1)->GetScale()), has_signed_bytes_(has_signed_bytes(dataset)) {
   const auto folder = std::filesystem::path(dataset.GetDescription()).parent_path();
+  char** description = dataset.GetMetadata("xml:VRT");
+  if (description == nullptr) return;
+  const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
+  is_plain_ = is_plain_band(CPLGetXMLNode(root.get(), "VRTRasterBand"));
   const CPLStringList sources(dataset.GetRasterBand(1)->GetMetadata("vrt_sources"), FALSE);
   for (int index = 0; index < sources.size(); ++index) {
     const CPLXMLTreeCloser source(CPLParseXMLString(CPLParseNameValue(sources[index], nullptr)));
@@ -42,7 +67,9 @@ Mosaic::Mosaic(GDALDataset& dataset)
     };
     const auto rectangle = [&](const std::string& name) {
       const auto number = [&](const char* key, const char* otherwise) {
-        return CPLAtof(text((name + key).c_str(), otherwise).c_str());
+        const double value = CPLAtof(text((name + key).c_str(), otherwise).c_str());
+        is_plain_ = is_plain_ && value == std::round(value);
+        return value;
       };
       const double top = number(".yOff", "0");
       const double left = number(".xOff", "0");
@@ -54,10 +81,12 @@ Mosaic::Mosaic(GDALDataset& dataset)
     tiles_.push_back({(relative ? folder : "") / text("SourceFilename"), rectangle("DstRect"),
                       rectangle("SrcRect"),
                       text("ScaleRatio", "1") != "1" || !text("LUT").empty()});
+    Tile& tile = tiles_.back();
+    if (!text("NODATA").empty()) tile.nodata = CPLAtof(text("NODATA").c_str());
+    is_plain_ = is_plain_ && is_plain_source(*source) && tile.cells.rows() == tile.source.rows() &&
+                tile.cells.columns() == tile.source.columns();
   }
-  char** description = dataset.GetMetadata("xml:VRT");
-  if (description == nullptr || !tiles_.empty()) return;
-  const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
+  if (!tiles_.empty()) return;
   if (const CPLXMLNode* source = CPLGetXMLNode(root.get(), "GDALWarpOptions.SourceDataset")) {
     const bool relative = CPLGetXMLValue(source, "relativeToVRT", "") == std::string("1");
     tiles_.push_back({.path = (relative ? folder : "") / CPLGetXMLValue(source, "", ""),

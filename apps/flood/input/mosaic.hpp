@@ -8,7 +8,21 @@ namespace flood {
 // The tiles of a VRT, and of the VRTs among them. It forgets their units.
 class Mosaic {
  public:
+  struct Tile {
+    std::string path;
+    Window cells;
+    Window source;  // the same, in the tile's own grid
+    bool is_rescaled;
+    std::optional<double> nodata;
+    bool is_warped = false;         // so any of its cells may be anywhere
+    std::unique_ptr<Mosaic> inner;  // once it has been checked
+  };
+
   explicit Mosaic(GDALDataset& dataset);  // any other raster has no tiles
+
+  const std::vector<Tile>& tiles() const { return tiles_; }
+  // Whether it does no more than lay them over each other, cell for cell.
+  bool is_plain() const { return is_plain_; }
 
   // Throws InputError if a tile in the window is incomplete, or says otherwise of its values than
   // `heights`, if given. A tile is opened only when its cells are first read, because there may be
@@ -16,16 +30,8 @@ class Mosaic {
   void require(const Heights* heights, const Window& window, const RasterFile& file);
 
  private:
-  struct Tile {
-    std::string path;
-    Window cells;
-    Window source;  // the same, in the tile's own grid
-    bool is_rescaled;
-    bool is_warped = false;         // so any of its cells may be anywhere
-    std::unique_ptr<Mosaic> inner;  // once it has been checked
-  };
-
   std::vector<Tile> tiles_;
+  bool is_plain_ = false;
   double scale_;
   bool has_signed_bytes_;
 };

@@ -106,6 +106,7 @@ PixelFinder::PixelFinder(const Terrain& terrain, const Raster& raster)
         (*this)((grid.rows() - 1) * down / 2, (grid.columns() - 1) * across / 2);
     touched = touched | Window{row, column, row + 1, column + 1};
   });
+  if (columns_around_globe_ > 0) touched = {touched.top, 0, touched.bottom, 1};
   if (!(touched & raster.grid()).empty()) return;
   refuse(raster.file().path,
          "it spans x = {:.8g} to {:.8g} and y = {:.8g} to {:.8g}, and the terrain lies off it, at "
@@ -124,9 +125,7 @@ Pixel PixelFinder::operator()(Index row, Index column) const {
     const double east = nodes[node + 1] + down * (nodes[node + 1 + across_] - nodes[node + 1]);
     return static_cast<Index>(std::floor(west + along * (east - west) + kRounding));
   };
-  const Index around = columns_around_globe_;
-  const Index found = find(columns_);
-  return {find(rows_), around == 0 ? found : (found % around + around) % around};
+  return {find(rows_), find(columns_)};
 }
 
 void PixelFinder::add_to(Fingerprint& fingerprint) const {

@@ -16,6 +16,9 @@ class PixelFinder {
 
   Pixel operator()(Index row, Index column) const;  // which may lie beyond the raster
 
+  // After so many, a raster of the whole globe begins again. Else 0.
+  Index columns_around_globe() const { return columns_around_globe_; }
+
   void add_to(Fingerprint& fingerprint) const;
 
  private:

@@ -148,16 +148,31 @@ std::vector<CellFace> way_around(const CellFace& face, Index row, Index column) 
   return faces;
 }
 
-[[noreturn]] void refuse_wall(const Section& section) {
-  refuse(section.place(), "the terrain has only NODATA here, which is a wall. Move it to ground.");
+[[noreturn]] void refuse_wall(const std::string& place) {
+  refuse(place, "the terrain has only NODATA here, which is a wall. Move it to ground.");
 }
 
 }  // namespace
 
 Window point_cell(const Section& section, const Terrain& terrain) {
-  const Window cell = cell_under(section.number("x"), section.number("y"), section, terrain);
-  if (!has_ground(cell, terrain)) refuse_wall(section);
-  return cell;
+  return cell_under(section.number("x"), section.number("y"), section, terrain);
+}
+
+// Each is looked at by the worker that holds it, so that no other needs that part of the terrain.
+Requirement gauges_on_ground(const std::vector<Gauge>& gauges,
+                             const std::vector<std::string>& places, const Terrain& terrain) {
+  const auto first_on_wall = [gauges, terrain](const Window& cells) {
+    for (std::size_t number = 0; number < gauges.size(); ++number) {
+      const auto& [name, row, column] = gauges[number];
+      if (cells.contains(row, column) && !has_ground({row, column, row + 1, column + 1}, terrain))
+        return Finding{static_cast<double>(number)};
+    }
+    return Finding();
+  };
+  const auto check = [places](std::span<const Finding> first) {
+    if (first[0].exists()) refuse_wall(places[static_cast<std::size_t>(first[0].value)]);
+  };
+  return {{first_on_wall}, check};
 }
 
 Window box_cells(const Section& section, const Terrain& terrain) {
@@ -167,7 +182,7 @@ Window box_cells(const Section& section, const Terrain& terrain) {
   const auto [south, north] = std::minmax(corners[1], corners[3]);
   Window cells = centres_in({west, south, east, north}, terrain);
   if (cells.empty()) cells = cell_under((west + east) / 2, (south + north) / 2, section, terrain);
-  if (!has_ground(cells, terrain)) refuse_wall(section);
+  if (!has_ground(cells, terrain)) refuse_wall(section.place());
   return cells;
 }
 
@@ -181,7 +196,7 @@ std::vector<Window> area_cells(const Section& section, const Terrain& terrain) {
       append_ground({row, area.left, row + 1, area.right}, terrain, cells);
     }
   }
-  if (cells.empty()) refuse_wall(section);
+  if (cells.empty()) refuse_wall(section.place());
   return cells;
 }
 
@@ -213,7 +228,7 @@ Line line_along(const Section& section, const Terrain& terrain, const Problem& p
   if (std::ranges::all_of(line.faces, [&](const CellFace& face) {
         return terrain.ground(both_cells(face)) != std::vector{true, true};
       })) {
-    refuse_wall(section);
+    refuse_wall(section.place());
   }
   std::set<std::pair<Index, Index>> passed;
   for (const CellFace& face : drawn) {

@@ -33,4 +33,8 @@ LevelPoint level_point(const Section& section, const Terrain& terrain);
 // in order already.
 void line_up(Level& level, const Section& section);
 
+// `places` has the file and line of each.
+Requirement gauges_on_ground(const std::vector<Gauge>& gauges,
+                             const std::vector<std::string>& places, const Terrain& terrain);
+
 }  // namespace flood

@@ -1,6 +1,7 @@
 #include "input/rain_cube.hpp"
 
 #include <cmath>
+#include <numeric>
 #include <regex>
 
 #include "input/pixel_finder.hpp"
@@ -15,6 +16,31 @@ constexpr Measure kRainDepths{"mm", 1e-3, 1000};
 
 // In mm. Packing values into few bits takes a dry period's depth a little below 0.
 constexpr double kPackingError = 0.05;
+
+constexpr double kDeepestRain = 1e6;  // mm in one period, whose grains must fit 31 bits
+
+constexpr std::size_t kMostOpenGrids = 16;
+
+Window window_of(const PixelRun& run) {
+  return {run.first.row, run.first.column, run.first.row + 1, run.first.column + run.count};
+}
+
+std::size_t count_of(std::span<const PixelRun> runs) {
+  return std::transform_reduce(runs.begin(), runs.end(), Index{0}, std::plus(),
+                               std::mem_fn(&PixelRun::count));
+}
+
+// Onto a raster that goes round the globe in so many columns.
+std::vector<PixelRun> wrapped(std::span<const PixelRun> runs, Index around) {
+  std::vector<PixelRun> pieces;
+  for (const PixelRun& run : runs) {
+    for (Index done = 0; done < run.count; done += pieces.back().count) {
+      const Index column = (run[done].column % around + around) % around;
+      pieces.push_back({{run.first.row, column}, std::min(run.count - done, around - column)});
+    }
+  }
+  return pieces;
+}
 
 struct RainUnit {
   double size = 1;  // in mm, or in mm/h
@@ -52,15 +78,14 @@ class RainCube {
         cube_(open_cube(file.raster)),
         axis_(read_time_axis(cube_, file.raster.path, file.start)),
         unit_(rain_unit(file, cube_.array())),
-        periods_(rain_periods(file, axis_, unit_.is_depth, from, until)) {}
+        periods_(rain_periods(file, axis_, unit_.is_depth, from, until)),
+        first_(file.raster, Raster::Holds::kRates, cube_.band(axis_.dimension, 0)) {}
 
-  Raster grid(Index index) const {
-    return {file_.raster, Raster::Holds::kRates, cube_.band(axis_.dimension, index)};
-  }
+  const Raster& first() const { return first_; }  // all grids have its place and packing
 
   // Nothing that depends on the run's length, which a resume may change.
   void add_to(Fingerprint& fingerprint) const {
-    grid(0).add_to(fingerprint);
+    first_.add_to(fingerprint);
     fingerprint.add(std::array{unit_.size, unit_.is_depth ? 1.0 : 0.0});
     fingerprint.add(axis_.times);
     for (const auto& ends : axis_.bounds) fingerprint.add(ends);
@@ -88,27 +113,30 @@ class RainCube {
     return gaps;
   }
 
-  std::vector<double> rates(std::size_t number, std::span<const Pixel> pixels) const {
+  std::vector<double> rates(std::size_t number, std::span<const PixelRun> pixels) const {
     const RainPeriod& period = periods_[number];
-    if (!period.grid) return std::vector<double>(pixels.size());
-    const Raster raster = grid(*period.grid);
-    const std::vector<double> values = read(raster, *period.grid, pixels);
+    if (!period.grid) return std::vector<double>(count_of(pixels));
+    std::vector<double> values = read(*period.grid, pixels);
     const Totals totals = period.adds_to_last ? totals_around(period, pixels, values) : Totals{};
     const double hours = (period.until - period.from) / 3600;
-    std::vector<double> rates;
-    for (std::size_t at = 0; at < pixels.size(); ++at) {
-      const double rate = period.adds_to_last
-                              ? totals.rate(at)
-                              : values[at] * unit_.size / (unit_.is_depth ? hours : 1);
-      const bool is_packed_depth = unit_.is_depth || period.adds_to_last;
-      if (rate > kHeaviestRain || rate * (is_packed_depth ? hours : 1) < -kPackingError) {
-        refuse_value(raster, period, pixels[at], values[at], rate);
+    const double heaviest = std::min(kHeaviestRain, kDeepestRain / hours);
+    const bool is_packed_depth = unit_.is_depth || period.adds_to_last;
+    std::size_t at = 0;
+    for (const PixelRun& run : pixels) {
+      for (Index along = 0; along < run.count; ++along, ++at) {
+        const double value = values[at];
+        if (value == 0 && !period.adds_to_last) continue;
+        const double rate = period.adds_to_last ? totals.rate(at)
+                            : unit_.is_depth    ? value * unit_.size / hours
+                                                : value * unit_.size;
+        if (rate > heaviest || rate * (is_packed_depth ? hours : 1) < -kPackingError)
+          refuse_value(period, run[along], value, rate);
+        if (rate >= kLeastMarkInRates && first_.may_be_mark(value))
+          refuse_if_alone(period, run[along], value, rate);
+        values[at] = rate > 0 ? rate / kRateInMetresPerSecond : 0;
       }
-      if (rate >= kLeastMarkInRates && raster.may_be_mark(values[at]))
-        refuse_if_alone(raster, period, pixels[at], values[at], rate);
-      rates.push_back(rate > 0 ? rate / kRateInMetresPerSecond : 0);
     }
-    return rates;
+    return values;
   }
 
  private:
@@ -130,12 +158,12 @@ class RainCube {
   };
 
   // Where a grid has a hole, the totals on either side of it still say how much fell.
-  Totals totals_around(const RainPeriod& period, std::span<const Pixel> pixels,
+  Totals totals_around(const RainPeriod& period, std::span<const PixelRun> pixels,
                        const std::vector<double>& own) const {
     constexpr Index kMostMissing = 6;
     const auto nearest = [&](Index index, Index step) {
       const std::vector<double>& times = axis_.times;
-      std::vector<Reading> readings(pixels.size(), {std::nan("")});
+      std::vector<Reading> readings(own.size(), {std::nan("")});
       const auto is_missing = [](const Reading& reading) { return std::isnan(reading.total); };
       const bool has_bounds = !file_.period;
       for (Index at = index;
@@ -149,8 +177,8 @@ class RainCube {
         }
         const double end = has_bounds ? axis_.bounds[at][1] : times[at];
         const double hours = unit_.is_depth ? 1 : (end - period.since) / 3600;
-        const std::vector<double> values = at == *period.grid ? own : read(grid(at), at, pixels);
-        for (std::size_t pixel = 0; pixel < pixels.size(); ++pixel) {
+        const std::vector<double> values = at == *period.grid ? own : read(at, pixels);
+        for (std::size_t pixel = 0; pixel < own.size(); ++pixel) {
           if (is_missing(readings[pixel])) readings[pixel] = {values[pixel] * hours, end};
         }
       }
@@ -159,46 +187,63 @@ class RainCube {
     return {nearest(*period.grid - 1, -1), nearest(*period.grid, 1), unit_.size};
   }
 
-  void refuse_if_alone(const Raster& raster, const RainPeriod& period, const Pixel& pixel,
-                       double value, double rate) const {
+  void refuse_if_alone(const RainPeriod& period, const Pixel& pixel, double value,
+                       double rate) const {
     for (const Index other : {*period.grid - 1, *period.grid + 1}) {
       if (other < 0 || other >= std::ssize(axis_.times)) continue;
       const double beside =
-          grid(other).read({pixel.row, pixel.column, pixel.row + 1, pixel.column + 1})[0];
+          decode(other, {pixel.row, pixel.column, pixel.row + 1, pixel.column + 1})[0];
       if (beside != value && 3 * beside > value) return;
     }
-    refuse_value(raster, period, pixel, value, rate);
+    refuse_value(period, pixel, value, rate);
+  }
+
+  // All grids share one array of GDAL's, which only one thread at a time may use.
+  std::vector<double> decode(Index index, const Window& window) const {
+    const std::scoped_lock lock(mutex_);
+    if (open_.size() > kMostOpenGrids) open_.clear();
+    if (!open_.contains(index))
+      open_.try_emplace(index, file_.raster, Raster::Holds::kRates,
+                        cube_.band(axis_.dimension, index));
+    return open_.at(index).read(window);
   }
 
   // NaN in a gap.
-  std::vector<double> read(const Raster& raster, Index index, std::span<const Pixel> pixels) const {
+  std::vector<double> read(Index index, std::span<const PixelRun> pixels) const {
     Window window;
-    for (const auto& [row, column] : pixels)
-      window = window | Window{row, column, row + 1, column + 1};
-    window = window & raster.grid();
-    const std::vector<double> all = raster.read(window);
+    for (const PixelRun& run : pixels) window = window | window_of(run);
+    window = window & first_.grid();
+    const std::vector<double> all = decode(index, window);
     const Plane<const double> plane{all.data(), window};
     std::vector<double> values;
-    for (const Pixel& pixel : pixels) {
-      const bool is_inside = window.contains(pixel.row, pixel.column);
-      values.push_back(is_inside ? *plane.at(pixel.row, pixel.column) : std::nan(""));
-      if (!std::isnan(values.back()) || file_.gaps_are_dry) continue;
+    values.reserve(count_of(pixels));
+    for (const PixelRun& run : pixels) {
+      const auto first = values.insert(values.end(), run.count, std::nan(""));
+      if (const Window inside = window_of(run) & window; !inside.empty())
+        std::copy_n(plane.at(inside.top, inside.left), inside.columns(),
+                    first + (inside.left - run.first.column));
+      if (file_.gaps_are_dry) continue;
+      const auto gap =
+          std::find_if(first, values.end(), [](double one) { return std::isnan(one); });
+      if (gap == values.end()) continue;
+      const Pixel pixel = run[gap - first];
       refuse(file_.raster.path, "{} {}, which is over the terrain. If that is to be dry, state {}",
-             is_inside ? fmt::format("its grid of {} has no value at", time_text(index))
-                       : "it does not reach",
-             position(raster, pixel), file_.raster.stating(R"(gaps = "dry")"));
+             window.contains(pixel.row, pixel.column)
+                 ? fmt::format("its grid of {} has no value at", time_text(index))
+                 : "it does not reach",
+             position(pixel), file_.raster.stating(R"(gaps = "dry")"));
     }
     return values;
   }
 
-  [[noreturn]] void refuse_value(const Raster& raster, const RainPeriod& period, const Pixel& pixel,
-                                 double value, double rate) const {
+  [[noreturn]] void refuse_value(const RainPeriod& period, const Pixel& pixel, double value,
+                                 double rate) const {
     std::vector<double> marks = file_.raster.nodata.value_or(std::vector<double>());
-    marks.push_back(raster.as_stored(value));
+    marks.push_back(first_.as_stored(value));
     refuse(
         file_.raster.path,
         "the value {:.8g} at {} and {} would be {:.4g} mm/h. {} If it marks missing data, state {}",
-        marks.back(), position(raster, pixel), time_text(*period.grid), rate,
+        marks.back(), position(pixel), time_text(*period.grid), rate,
         rate > kHeaviestRain  ? "Check its unit."
         : rate > 0            ? "If that is real, state nodata = []."
         : period.adds_to_last ? "A running total cannot fall."
@@ -208,10 +253,10 @@ class RainCube {
 
   std::string time_text(Index index) const { return moment_text(axis_.times[index], file_.start); }
 
-  static std::string position(const Raster& raster, const Pixel& pixel) {
+  std::string position(const Pixel& pixel) const {
     return fmt::format("x = {:.8g}, y = {:.8g}",
-                       raster.placement().x(static_cast<double>(pixel.column) + 0.5),
-                       raster.placement().y(static_cast<double>(pixel.row) + 0.5));
+                       first_.placement().x(static_cast<double>(pixel.column) + 0.5),
+                       first_.placement().y(static_cast<double>(pixel.row) + 0.5));
   }
 
   RainFile file_;
@@ -220,6 +265,9 @@ class RainCube {
   TimeAxis axis_;
   RainUnit unit_;
   std::vector<RainPeriod> periods_;
+  Raster first_;
+  mutable std::mutex mutex_;
+  mutable std::map<Index, Raster> open_;
 };
 
 }  // namespace
@@ -227,18 +275,21 @@ class RainCube {
 RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double from, double until,
                         Fingerprint& fingerprint) {
   const auto cube = std::make_shared<const RainCube>(file, from, until);
-  const PixelFinder finder(terrain, cube->grid(0));
+  const PixelFinder finder(terrain, cube->first());
   finder.add_to(fingerprint);
   cube->add_to(fingerprint);
-  return {terrain.grid(), finder, cube->times(), std::bind_front(&RainCube::rates, cube),
-          cube->gaps()};
+  const auto rates = [cube, around = finder.columns_around_globe()](
+                         std::size_t period, std::span<const PixelRun> pixels) {
+    return around == 0 ? cube->rates(period, pixels) : cube->rates(period, wrapped(pixels, around));
+  };
+  return {terrain.grid(), finder, cube->times(), rates, cube->gaps()};
 }
 
 std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from,
                            double until) {
   const RainCube cube(file, from, until);
   Fingerprint fingerprint;
-  PixelFinder(terrain, cube.grid(0)).add_to(fingerprint);
+  PixelFinder(terrain, cube.first()).add_to(fingerprint);
   cube.add_to(fingerprint);
   cube.add_periods_to(fingerprint);
   return fingerprint.value();

@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <filesystem>
 #include <regex>
+#include <set>
 
 #include "input/ascii_grid.hpp"
 #include "input/missing_marks.hpp"
 #include "input/refuse.hpp"
 #include "input/units.hpp"
-#include "input/vrt_cover.hpp"
 
 namespace flood {
 namespace {
@@ -21,21 +22,23 @@ constexpr double kCliff = 50;
 constexpr double kLeastCliff = 5;
 constexpr double kCliffInStoredSteps = 500;
 
-template <class T>
-std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
-                        const std::string& path) {
-  std::vector<T> cells(window.size());
-  const auto columns = static_cast<int>(window.columns());
-  const auto rows = static_cast<int>(window.rows());
-  const GdalErrors errors;
-  const CPLErr status =
-      band.RasterIO(GF_Read, static_cast<int>(window.left), static_cast<int>(window.top), columns,
-                    rows, cells.data(), columns, rows, type, 0, 0, nullptr);
-  // A mosaic that lacks a tile reports the failure and still returns success.
-  if (status != CE_None || !errors.first().empty()) {
-    refuse(path, "it cannot be read: {}", errors.first());
-  }
-  return cells;
+// Not netCDF, whose library has one lock, nor a file whose blocks each thread would decode again.
+bool suits_threads(const StoredBand& band) {
+  constexpr Index kMostBlockCells = 1 << 22;
+  int columns = 0;
+  int rows = 0;
+  band.dataset->GetRasterBand(1)->GetBlockSize(&columns, &rows);
+  static const std::set<std::string_view> drivers{"GTiff", "VRT", "AAIGrid", "GRASSASCIIGrid"};
+  return Index{rows} * columns <= kMostBlockCells &&
+         (band.chunks || drivers.contains(band.dataset->GetDriverName()));
+}
+
+// Whether any two values at one place differ by more than `gap`. The compiler makes vectors of it.
+bool has_gap(const double* one, const double* other, Index count, double gap) {
+  std::uint64_t found = 0;
+  for (Index at = 0; at < count; ++at)
+    found |= std::bit_cast<std::uint64_t>(std::abs(one[at] - other[at]) > gap ? 1.0 : 0.0);
+  return found != 0;
 }
 
 std::string for_shell(const std::string& word) {
@@ -62,7 +65,8 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       scale_(band_.valid ? band_.valid->scale() : values_.GetScale()),
       offset_(band_.valid ? band_.valid->offset() : values_.GetOffset()),
       mosaic_(*band_.dataset),
-      cover_(band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr) {
+      decoder_(file_, band_, mosaic_, blocks_),
+      takes_turns_(band.has_value() || !suits_threads(band_)) {
   declare_files_of(*band_.dataset);
   band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
@@ -71,6 +75,12 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
   if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_, band_.hidden_units);
   if (doubts_zero()) band_.valid->keep_zero();
   place();
+  const double step_metres = std::abs(scale_ * heights_.factor());
+  int declares_nodata = 0;
+  values_.GetNoDataValue(&declares_nodata);
+  cliff_ = std::clamp(kCliffInStoredSteps * step_metres,
+                      declares_nodata != 0 ? kCliff : kLeastCliff, kCliff) /
+           step_metres;
 }
 
 bool Raster::doubts_zero() const {
@@ -117,7 +127,7 @@ std::vector<double> Raster::read(const Window& window) const {
     stored.right = grid().right - window.left;
   }
   std::vector<double> values = fetch(stored);
-  mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_);
+  (std::scoped_lock(mutex_), mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_));
   if (doubts_zero() && !file_.nodata && std::ranges::count(values, 0.0) > 0) {
     refuse(file_.path,
            "it has cells of 0, which is also its fill_value. If they are ground, state {}. If they "
@@ -125,9 +135,9 @@ std::vector<double> Raster::read(const Window& window) const {
            file_.stating("nodata = []"));
   }
   if (holds_lengths() && !file_.nodata) refuse_marks({values.data(), stored});
-  const double factor = heights_.factor();
+  const auto [scale, offset, factor] = std::tuple(scale_, offset_, heights_.factor());
   // Adding 0 leaves no -0, which would have other bits than the same terrain counted upwards.
-  for (double& value : values) value = (value * scale_ + offset_) * factor + 0.0;
+  for (double& value : values) value = (value * scale + offset) * factor + 0.0;
 
   if (south_up) std::ranges::reverse(values);
   for (auto row = values.begin(); south_up != mirrored && row != values.end();) {
@@ -145,82 +155,61 @@ bool Raster::may_be_mark(double value) const {
   return !file_.nodata && is_customary_mark(as_stored(value));
 }
 
-// Stored values, with NaN for whatever is declared to be missing.
 std::vector<double> Raster::fetch(const Window& stored) const {
-  return blocks_.read(stored, grid(), std::bind_front(&Raster::decode, this));
+  if (!takes_turns_) return own_decoder().fetch(stored);
+  const std::scoped_lock lock(mutex_);
+  return decoder_.fetch(stored);
 }
 
-std::vector<double> Raster::decode(const Window& stored) const {
-  if (band_.chunks) band_.chunks->require(stored);
-  std::vector<double> values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
-  const auto blank_where_zero = [&](GDALRasterBand& mask) {
-    const auto valid = cells_of<float>(mask, GDT_Float32, stored, file_.path);
-    for (std::size_t cell = 0; cell < values.size(); ++cell) {
-      if (!(valid[cell] > 0)) values[cell] = std::nan("");
-    }
-  };
-  if (band_.valid) {
-    for (double& value : values) value = band_.valid->stored(value);
-  } else if (values_.GetMaskFlags() != GMF_ALL_VALID) {
-    blank_where_zero(*values_.GetMaskBand());
-  }
-  if (!band_.valid && has_signed_bytes(*band_.dataset)) {
-    int has_nodata = 0;
-    const double nodata = values_.GetNoDataValue(&has_nodata);
-    for (double& value : values) {
-      if (value > 127) value -= 256;
-      if (has_nodata != 0 && value == nodata) value = std::nan("");
-    }
-  }
-  // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
-  if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
-  if (cover_) {
-    const auto covered =
-        cells_of<float>(*cover_->GetRasterBand(1), GDT_Float32, stored, file_.path);
-    for (std::size_t cell = 0; cell < values.size(); ++cell) {
-      if (std::isnan(covered[cell])) values[cell] = std::nan("");
-    }
-  }
-  for (const double mark : file_.nodata.value_or(std::vector<double>())) {
-    const auto is_mark = [&](double value) {
-      return std::abs(value - mark) <= 2e-7 * std::abs(mark);
-    };
-    std::ranges::replace_if(values, is_mark, std::nan(""));
-  }
-  return values;
+Decoder& Raster::own_decoder() const {
+  if (std::this_thread::get_id() == opener_) return decoder_;
+  std::unique_lock lock(mutex_);
+  Reader& reader = readers_[std::this_thread::get_id()];
+  if (reader.decoder) return *reader.decoder;
+  make_room_for_readers(readers_.size() + 1);
+  if (band_.array_name.empty()) lock.unlock();  // an array asks UDUNITS, which has no lock
+  reader.band = band_.array_name.empty() ? open_dataset(file_) : open_band(file_);
+  if (doubts_zero()) reader.band.valid->keep_zero();
+  return reader.decoder.emplace(file_, reader.band, mosaic_, blocks_);
 }
 
+// A mark on the window's border may have its cliff beyond it.
 void Raster::refuse_marks(const Plane<const double>& stored) const {
-  const double step_metres = std::abs(scale_ * heights_.factor());
-  int declares_nodata = 0;
-  values_.GetNoDataValue(&declares_nodata);
-  const double cliff = std::clamp(kCliffInStoredSteps * step_metres,
-                                  declares_nodata != 0 ? kCliff : kLeastCliff, kCliff) /
-                       step_metres;
-  const auto compare = [&](Index row, Index column, Index other_row, Index other_column) {
-    const double one = *stored.at(row, column);
-    const double other = *stored.at(other_row, other_column);
-    if (!(std::abs(one - other) > cliff)) return;
-    if (is_customary_mark(one)) refuse_if_alone(one, row, column, cliff);
-    if (is_customary_mark(other)) refuse_if_alone(other, other_row, other_column, cliff);
+  const auto [top, left, bottom, right] = stored.window;
+  const auto suspect = [&](Index row, Index column) {
+    if (is_customary_mark(*stored.at(row, column))) refuse_if_alone(stored, row, column);
   };
-  const Window& window = stored.window;
-  for (Index row = window.top; row < window.bottom; ++row) {
-    for (Index column = window.left; column < window.right; ++column) {
-      if (column > window.left) compare(row, column - 1, row, column);
-      if (row > window.top) compare(row - 1, column, row, column);
+  const auto compare = [&](Index row, Index down, Index across) {
+    const double* const one = stored.at(row, left);
+    const double* const other = stored.at(row + down, left + across);
+    if (!has_gap(one, other, right - left - across, cliff_)) return;
+    for (Index at = 0; at < right - left - across; ++at) {
+      if (!has_gap(one + at, other + at, 1, cliff_)) continue;
+      suspect(row, left + at);
+      suspect(row + down, left + across + at);
     }
+  };
+  for (Index row = top; row < bottom; ++row) {
+    if (row > top) compare(row - 1, 1, 0);
+    compare(row, 0, 1);
   }
+  for (const Edge edge : kEdges) for_each_cell(cells_on(edge, stored.window), suspect);
 }
 
-void Raster::refuse_if_alone(double mark, Index row, Index column, double cliff) const {
-  const auto is_near = [&](double value) {
-    return value != mark && std::abs(value - mark) <= cliff;
-  };
-  if (std::ranges::any_of(fetch(Window{row, column, row + 1, column + 1}.grown(1) & grid()),
-                          is_near)) {
-    return;
-  }
+void Raster::refuse_if_alone(const Plane<const double>& known, Index row, Index column) const {
+  const double mark = *known.at(row, column);
+  const Window around = Window{row, column, row + 1, column + 1}.grown(1) & grid();
+  bool has_company = false;
+  bool has_cliff = false;
+  for_each_cell(around & known.window, [&](Index y, Index x) {
+    const double gap = std::abs(*known.at(y, x) - mark);
+    has_company |= gap > 0 && gap <= cliff_;
+    has_cliff |= gap > cliff_ && (y == row || x == column);
+  });
+  if (has_company) return;
+  if ((around & known.window) != around)
+    return refuse_if_alone({fetch(around).data(), around}, row, column);
+  if (!has_cliff) return;
   const auto [x, x_step, row_skew, y, column_skew, y_step] = band_.transform;
   refuse(
       file_.path,

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <mutex>
 #include <string>
+#include <thread>
 #include <vector>
 
-#include "input/checked_blocks.hpp"
+#include "input/decoder.hpp"
 #include "input/fingerprint.hpp"
 #include "input/heights.hpp"
 #include "input/mosaic.hpp"
@@ -12,8 +14,8 @@
 
 namespace flood {
 
-// One band of a file that GDAL reads, turned so that north is up and east is to the right. Only one
-// thread at a time may use it.
+// One band of a file that GDAL reads, turned so that north is up and east is to the right. Several
+// threads may read it at once.
 class Raster {
  public:
   enum class Holds { kHeights, kDepths, kRates, kNumbers };
@@ -53,21 +55,32 @@ class Raster {
   bool holds_lengths() const { return holds_ == Holds::kHeights || holds_ == Holds::kDepths; }
   void place();
   std::vector<double> fetch(const Window& stored) const;
-  std::vector<double> decode(const Window& stored) const;
+  Decoder& own_decoder() const;
   void refuse_marks(const Plane<const double>& stored) const;
-  void refuse_if_alone(double mark, Index row, Index column, double cliff) const;
+  void refuse_if_alone(const Plane<const double>& known, Index row, Index column) const;
 
   RasterFile file_;
   Holds holds_;
-  mutable CheckedBlocks blocks_;
+  CheckedBlocks blocks_;  // for each decoder to copy
   StoredBand band_;
   GDALRasterBand& values_;
   double scale_;
   double offset_;
   mutable Mosaic mosaic_;
-  GDALDatasetUniquePtr cover_;  // of a VRT
   Heights heights_;
   Placement placement_;
+  double cliff_ = 0;  // as stored
+
+  // GDAL needs the file open once for each thread. Where that costs too much, they take turns.
+  struct Reader {
+    StoredBand band;
+    std::optional<Decoder> decoder;
+  };
+  mutable Decoder decoder_;
+  const std::thread::id opener_ = std::this_thread::get_id();
+  bool takes_turns_;
+  mutable std::mutex mutex_;  // for those turns, the mosaic and this map
+  mutable std::map<std::thread::id, Reader> readers_;
 };
 
 }  // namespace flood

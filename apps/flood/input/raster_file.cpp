@@ -13,10 +13,7 @@ namespace flood {
 namespace {
 
 StoredBand open_image(const RasterFile& file) {
-  const GdalErrors errors;
-  StoredBand band;
-  band.dataset.reset(GDALDataset::Open(file.path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-  if (!band.dataset) refuse(file.path, "cannot read this as a raster: {}", errors.first());
+  StoredBand band = open_dataset(file);
   if (!file.variable.empty()) refuse(file.path, "only netCDF and Zarr have variables");
 
   const int bands = band.dataset->GetRasterCount();
@@ -157,6 +154,14 @@ StoredBand open_band(const RasterFile& file) {
   if (std::error_code error; std::filesystem::is_empty(file.path, error))
     refuse(file.path, "it is empty");
   return holds_labelled_arrays(file.path) ? LabelledArray(file).band() : open_image(file);
+}
+
+StoredBand open_dataset(const RasterFile& file) {
+  const GdalErrors errors;
+  StoredBand band;
+  band.dataset.reset(GDALDataset::Open(file.path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
+  if (!band.dataset) refuse(file.path, "cannot read this as a raster: {}", errors.first());
+  return band;
 }
 
 OGRSpatialReference parse_crs(const std::string& text, std::string_view place) {

@@ -45,6 +45,7 @@ struct StoredBand {
 
 // Throws InputError.
 StoredBand open_band(const RasterFile& file);
+StoredBand open_dataset(const RasterFile& file);  // only the dataset, of a file that is no array
 
 // Throws InputError if the file lacks cells for which GDAL would silently give 0, or if GDAL
 // would take the wrong columns of a list.

@@ -85,8 +85,10 @@ class Reader {
     for (const auto& section : top_.sections("rain", {"box", "rate"})) {
       read_rain(section);
     }
+    std::vector<std::string> gauge_places;
     for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
       problem_.gauges.push_back(gauge(section));
+      gauge_places.push_back(section.place());
     }
     for (const auto& section : top_.sections("line", {"name", "points"})) {
       problem_.lines.push_back(line_along(section, terrain_, problem_));
@@ -96,6 +98,9 @@ class Reader {
     const std::vector<Requirement>& of_rasters = terrain_.open_requirements();
     problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
                                  of_rasters.end());
+    if (!gauge_places.empty()) {
+      problem_.requirements.push_back(gauges_on_ground(problem_.gauges, gauge_places, terrain_));
+    }
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {

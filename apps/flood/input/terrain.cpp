@@ -13,15 +13,25 @@ namespace {
 
 constexpr double kGreatestInMask = 255;  // which many programs write for inside
 
-// One value of a raster, at a cell of the terrain's grid.
-struct Sample {
-  double value;
-  Index row;
-  Index column;
+// Some values of a raster, on the terrain's grid.
+struct Strip {
+  Window cells;
+  const double* values;
   const Raster& raster;
   const Placement& grid;
+};
+
+// One of them.
+struct Sample {
+  const double& value;
+  const Strip& strip;
+
+  Index number() const { return &value - strip.values; }
 
   [[noreturn]] void reject(std::string_view reason) const {
+    const auto& [cells, values, raster, grid] = strip;
+    const Index row = cells.top + number() / cells.columns();
+    const Index column = cells.left + number() % cells.columns();
     refuse(raster.file().path, "{} at x = {:.10g}, y = {:.10g} {}",
            std::isnan(value) ? "NODATA" : fmt::format("the value {:.8g}", raster.as_stored(value)),
            grid.x(static_cast<double>(column) + 0.5), grid.y(static_cast<double>(row) + 0.5),
@@ -29,6 +39,7 @@ struct Sample {
   }
 
   [[noreturn]] void reject_unless_missing(std::string_view reason) const {
+    const Raster& raster = strip.raster;
     std::vector<double> marks = raster.file().nodata.value_or(std::vector<double>());
     marks.push_back(raster.as_stored(value));
     const std::string statement = fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "));
@@ -167,21 +178,17 @@ void Terrain::require_on_ground(Field field, const Raster& source,
 template <class Convert>
 Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert) const {
   const Window origin = locate(*raster_, *raster);
-  return [raster, convert, origin, grid = placement()](const Window& window,
-                                                       std::span<float> out) mutable {
-    // In strips, so that the doubles in between take little memory beside the result.
-    const Index strip_rows = (Index{1} << 20) / (window.columns() + 1) + 1;
-    auto next = out.begin();
-    for (Index top = window.top; top < window.bottom; top += strip_rows) {
-      const Index bottom = std::min(top + strip_rows, window.bottom);
-      const auto values = raster->read({origin.top + top, origin.left + window.left,
-                                        origin.top + bottom, origin.left + window.right});
-      auto value = values.begin();
-      for (Index row = top; row < bottom; ++row) {
-        for (Index column = window.left; column < window.right; ++column) {
-          *next++ = static_cast<float>(convert(Sample{*value++, row, column, *raster, grid}));
-        }
-      }
+  return [raster, convert, origin, grid = placement()](const Window& window, std::span<float> out) {
+    // In strips, so that the doubles in between stay in the cache.
+    const Index strip_rows = CheckedBlocks::block_rows(raster->grid());
+    Convert own = convert;  // which may have a memory
+    float* next = out.data();
+    for (Window strip = window; strip.top < window.bottom; strip.top = strip.bottom) {
+      strip.bottom =
+          std::min(strip.top + strip_rows - (origin.top + strip.top) % strip_rows, window.bottom);
+      const auto values = raster->read(strip.shifted(origin.top, origin.left));
+      const Strip place{strip, values.data(), *raster, grid};
+      for (const double& value : values) *next++ = static_cast<float>(own(Sample{value, place}));
     }
   };
 }
@@ -200,18 +207,15 @@ Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
       field(raster, [](const Sample& cell) { return !(cell.value >= 1); }), *raster,
       "all its values are 1 or more, like classes of land use. Replace each by its Manning's "
       "n, such as 0.04.");
-  // Half of a coastal grid may be NODATA in both rasters, so the terrain is read a run at a time.
-  auto has_ground = [terrain = *this, run = Window(), ground = std::vector<bool>()](
-                        Index row, Index column) mutable -> bool {
-    if (!run.contains(row, column)) {
-      run = terrain.grid() & Window{row, column, row + 1, column + 1024};
-      ground = terrain.ground(run);
-    }
-    return ground[column - run.left];
+  // Half of a coastal grid may be NODATA in both rasters, so the terrain is read a strip at a time.
+  auto has_ground = [terrain = *this, cells = Window(),
+                     ground = std::vector<bool>()](const Sample& cell) mutable -> bool {
+    if (cells != cell.strip.cells) ground = terrain.ground(cells = cell.strip.cells);
+    return ground[cell.number()];
   };
   return field(std::move(raster), [has_ground](const Sample& cell) mutable {
     if (cell.value > 0 && cell.value <= kGreatestManning) return cell.value;
-    if (!has_ground(cell.row, cell.column)) return 1.0;  // no water meets the roughness of a wall
+    if (!has_ground(cell)) return 1.0;  // no water meets the roughness of a wall
     cell.reject("is not a Manning's n, such as 0.04, and the terrain has ground there");
   });
 }
@@ -236,7 +240,8 @@ Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
   return field(std::move(raster), [size](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     const double rate = cell.value * size;
-    if (rate >= kLeastMarkInRates && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
+    if (rate >= kLeastMarkInRates && cell.strip.raster.may_be_mark(cell.value))
+      cell.reject_as_mark();
     if (rate >= 0 && rate <= kHeaviestRain) return rate / kRateInMetresPerSecond;
     cell.reject_unless_missing("is not a rate of infiltration in mm/h");
   });
@@ -246,7 +251,7 @@ Field Terrain::state(std::shared_ptr<const Raster> raster, bool is_signed) const
   return field(std::move(raster), [is_signed](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     if (std::isfinite(cell.value) && (is_signed || cell.value >= 0)) return cell.value;
-    cell.reject(fmt::format("is no {}", cell.raster.file().variable));
+    cell.reject(fmt::format("is no {}", cell.strip.raster.file().variable));
   });
 }
 
@@ -255,7 +260,8 @@ Field Terrain::mask(std::shared_ptr<const Raster> raster, std::optional<double> 
     if (value) return static_cast<float>(cell.value) == static_cast<float>(*value);
     if (cell.value < 0)
       cell.reject_unless_missing("is negative, and a mask holds 0 outside and 1 inside");
-    if (cell.value > kGreatestInMask && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
+    if (cell.value > kGreatestInMask && cell.strip.raster.may_be_mark(cell.value))
+      cell.reject_as_mark();
     return cell.value > 0;
   });
   require_on_ground(mask, *raster,

@@ -73,10 +73,23 @@ ValidValues::ValidValues(const GDALMDArray& array)
 }
 
 double ValidValues::stored(double read) const {
-  const double value = with_sign(read);
-  const bool is_datum =
-      value >= least_ && value <= most_ && std::ranges::count(missing_, value) == 0;
-  return is_datum ? value : std::nan("");
+  apply({&read, 1});
+  return read;
+}
+
+void ValidValues::apply(std::span<double> read) const {
+  constexpr double kNone = std::numeric_limits<double>::quiet_NaN();
+  if (wrap_ != 0)
+    std::ranges::transform(read, read.begin(), [&](double one) { return with_sign(one); });
+  const double least = least_;
+  const double most = most_;
+  for (double& value : read) {
+    const double low = value >= least ? value : kNone;
+    value = low <= most ? low : kNone;
+  }
+  for (const double mark : missing_) {
+    for (double& value : read) value = value == mark ? kNone : value;
+  }
 }
 
 }  // namespace flood

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "input/gdal.hpp"
@@ -16,6 +17,7 @@ class ValidValues {
 
   // What GDAL has read, with the sign that is meant. NaN if it is no datum.
   double stored(double read) const;
+  void apply(std::span<double> read) const;  // the same for each
 
   // Whether 0 is missing by the array's fill value alone, which is zarr-python's default.
   bool fills_with_zero() const { return fills_with_zero_; }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "core/problem.hpp"
+
+namespace flood {
+
+// The rates of one period of a grid, laid over the cells. It is cut into tiles, and holds only
+// those on which it rains.
+class RainMap {
+ public:
+  // Of at least these cells. It reads only the tiles that `known`, of the same period, lacks.
+  // Throws InputError.
+  RainMap(const RainGrid& rain, std::size_t period, const Window& cells, const RainMap* known);
+
+  bool covers(const Window& cells) const { return ((cells & rained_on_) | cells_) == cells_; }
+  std::vector<Window> wet() const;
+
+  // Adds what falls in `box` between two times, which count from the period's start. Returns how
+  // many grains that is.
+  std::int64_t fall(double from, double until, const Plane<const float>& bed,
+                    const Plane<float>& depth, const Window& box) const;
+
+  struct Tile;
+
+ private:
+  std::size_t tile_at(Index row, Index column) const;
+
+  Window rained_on_;
+  Window cells_;
+  std::vector<std::shared_ptr<const Tile>> tiles_;  // row by row, and null if dry
+};
+
+// Reads all that the grid has for these cells, so that a hole in the last hour stops a forecast
+// before its first step. Throws InputError.
+void check_rain_grid(const RainGrid& rain, const Window& cells);
+
+}  // namespace flood

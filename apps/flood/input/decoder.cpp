@@ -1,0 +1,184 @@
+#include "input/decoder.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "input/refuse.hpp"
+#include "input/vrt_cover.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
+constexpr std::size_t kMostOpenTiles = 10;
+
+template <class T>
+std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
+                        const std::string& path) {
+  std::vector<T> cells(window.size());
+  const auto columns = static_cast<int>(window.columns());
+  const auto rows = static_cast<int>(window.rows());
+  const GdalErrors errors;
+  const CPLErr status =
+      band.RasterIO(GF_Read, static_cast<int>(window.left), static_cast<int>(window.top), columns,
+                    rows, cells.data(), columns, rows, type, 0, 0, nullptr);
+  // A mosaic that lacks a tile reports the failure and still returns success.
+  if (status != CE_None || !errors.first().empty()) {
+    refuse(path, "it cannot be read: {}", errors.first());
+  }
+  return cells;
+}
+
+// A VRT spells a float in fewer digits than its double has.
+double as_cell(GDALDataType type, double nodata) {
+  const double cell = GDALAdjustValueToDataType(type, nodata, nullptr, nullptr);
+  return std::abs(cell - nodata) <= 1e-15 * std::abs(nodata) ? cell : nodata;
+}
+
+// Whether GDAL compares a cell of that type with this very number.
+bool holds_exactly(GDALDataType type, std::optional<double> nodata) {
+  if (std::ranges::count(std::array{GDT_Byte, GDT_Int16, GDT_UInt16, GDT_Float32, GDT_Float64},
+                         type) == 0) {
+    return false;
+  }
+  if (nodata && std::isnan(*nodata)) return GDALDataTypeIsFloating(type) != 0;
+  return !nodata || GDALAdjustValueToDataType(type, *nodata, nullptr, nullptr) == *nodata;
+}
+
+bool is_same(double one, std::optional<double> other) {
+  return other && (one == *other || (std::isnan(one) && std::isnan(*other)));
+}
+
+// GDAL also takes numbers very near to NODATA for it, by rules that differ between its parts. So
+// this returns false if there is any such, or a NaN that is not NODATA. GDAL must then judge.
+bool blank(std::span<double> values, double nodata) {
+  if (std::isnan(nodata)) {
+    for (double& value : values) value = std::isnan(value) ? kMissing : value;
+    return true;
+  }
+  const double share = std::abs(nodata) > 1e30 ? 1 - 1e-9 : 1e-5;  // there, its sums overflow
+  const double reach = share * std::abs(nodata);
+  const auto is_sure = [=](double value) {
+    return std::abs(value - nodata) >= reach || value == nodata;
+  };
+  if (!std::ranges::all_of(values, is_sure)) return false;
+  for (double& value : values) value = value == nodata ? kMissing : value;
+  return true;
+}
+
+}  // namespace
+
+Decoder::Decoder(const RasterFile& file, const StoredBand& band, const Mosaic& mosaic,
+                 CheckedBlocks blocks)
+    : file_(file),
+      band_(band),
+      mosaic_(mosaic),
+      blocks_(std::move(blocks)),
+      values_(*band.dataset->GetRasterBand(1)) {
+  if (band.valid) return;
+  int has_nodata = 0;
+  const double nodata = values_.GetNoDataValue(&has_nodata);
+  if (has_nodata != 0) nodata_ = as_cell(values_.GetRasterDataType(), nodata);
+  has_plain_mask_ = values_.GetMaskFlags() == (nodata_ ? GMF_NODATA : GMF_ALL_VALID) &&
+                    holds_exactly(values_.GetRasterDataType(), nodata_) &&
+                    !has_signed_bytes(*band.dataset) && band.dataset->GetRasterCount() == 1;
+}
+
+std::vector<double> Decoder::fetch(const Window& stored) {
+  const Window grid{0, 0, values_.GetYSize(), values_.GetXSize()};
+  return blocks_.read(stored, grid, std::bind_front(&Decoder::decode, this));
+}
+
+Decoder::Values Decoder::decode(const Window& stored) {
+  if (band_.chunks) band_.chunks->require(stored);
+  std::optional<Values> plain = from_tiles(stored);
+  Values values = plain ? std::move(*plain) : through_gdal(stored);
+  for (const double mark : file_.nodata.value_or(std::vector<double>())) {
+    const auto is_mark = [&](double value) {
+      return std::abs(value - mark) <= 2e-7 * std::abs(mark);
+    };
+    std::ranges::replace_if(values, is_mark, kMissing);
+  }
+  return values;
+}
+
+Decoder::Values Decoder::through_gdal(const Window& stored) {
+  if (!cover_) cover_ = band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr;
+  Values values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
+  const auto blank_where_zero = [&](GDALRasterBand& mask) {
+    const auto valid = cells_of<float>(mask, GDT_Float32, stored, file_.path);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (!(valid[cell] > 0)) values[cell] = kMissing;
+    }
+  };
+  if (band_.valid) {
+    band_.valid->apply(values);
+  } else if (values_.GetMaskFlags() != GMF_ALL_VALID &&
+             !(has_plain_mask_ && nodata_ && blank(values, *nodata_))) {
+    blank_where_zero(*values_.GetMaskBand());
+  }
+  if (!band_.valid && has_signed_bytes(*band_.dataset)) {
+    for (double& value : values) {
+      if (value > 127) value -= 256;
+      if (value == nodata_) value = kMissing;
+    }
+  }
+  // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
+  if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
+  if (*cover_) {
+    const auto covered =
+        cells_of<float>(*(*cover_)->GetRasterBand(1), GDT_Float32, stored, file_.path);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (std::isnan(covered[cell])) values[cell] = kMissing;
+    }
+  }
+  return values;
+}
+
+// The same bits in a third of the time, where a VRT only lays GeoTIFFs side by side. Else nothing.
+std::optional<Decoder::Values> Decoder::from_tiles(const Window& stored) {
+  if (!has_plain_mask_ || !mosaic_.is_plain()) return std::nullopt;
+  Values values(stored.size(), kMissing);
+  const Plane<double> all{values.data(), stored};
+  for (const Mosaic::Tile& tile : mosaic_.tiles()) {
+    const Window part = tile.cells & stored;
+    if (part.empty()) continue;
+    GDALRasterBand* const band = open(tile);
+    if (band == nullptr ||
+        (tile.nodata && !is_same(as_cell(band->GetRasterDataType(), *tile.nodata), nodata_)))
+      return std::nullopt;
+    const Window source =
+        part.shifted(tile.source.top - tile.cells.top, tile.source.left - tile.cells.left);
+    Values own = cells_of<double>(*band, GDT_Float64, source, file_.path);
+    if (!blank(own, nodata_.value_or(kMissing))) return std::nullopt;
+    const bool is_clear = tile.nodata.has_value();  // so an earlier tile shows through
+    for (Index row = part.top; row < part.bottom; ++row) {
+      const double* const from = &own[(row - part.top) * part.columns()];
+      double* const to = all.at(row, part.left);
+      std::transform(from, from + part.columns(), to, to, [=](double above, double below) {
+        return is_clear && std::isnan(above) ? below : above;
+      });
+    }
+  }
+  return values;
+}
+
+// Null unless its cells go into the mosaic as they are.
+GDALRasterBand* Decoder::open(const Mosaic::Tile& tile) {
+  auto found = std::ranges::find(open_tiles_, &tile, [](const auto& one) { return one.first; });
+  if (found == open_tiles_.end()) {
+    if (open_tiles_.size() == kMostOpenTiles) open_tiles_.pop_back();
+    const std::array<const char*, 2> drivers{"GTiff", nullptr};
+    open_tiles_.emplace_front(&tile,
+                              GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER, drivers.data()));
+    found = open_tiles_.begin();
+  }
+  if (!found->second) return nullptr;
+  GDALRasterBand* const band = found->second->GetRasterBand(1);
+  const Window cells{0, 0, band->GetYSize(), band->GetXSize()};
+  const bool fits = band->GetRasterDataType() == values_.GetRasterDataType() &&
+                    (tile.source & cells) == tile.source;
+  return fits ? band : nullptr;
+}
+
+}  // namespace flood

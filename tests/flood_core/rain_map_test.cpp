@@ -1,0 +1,82 @@
+#include "core/rain_map.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+#include <set>
+
+#include "core/grains.hpp"
+#include "core/mix.hpp"
+#include "core/plane_buffer.hpp"
+
+namespace flood {
+namespace {
+
+double rate_of(const Pixel& pixel) {
+  return 1e-5 *
+         static_cast<double>(mix(mix(pixel.row) + pixel.column) % 7 / 4 * (1 + pixel.column % 3));
+}
+
+// Of any size and at any angle. It notes the pixels that are read.
+RainGrid drawn_grid(std::mt19937_64& draw, std::set<Pixel>& read) {
+  const double size = std::array{1.0, 1.0, 0.997, 1.004, 0.4, 2.0, 7.3, 90.0}[draw() % 8];
+  const double turn = std::array{0.0, 0.0, 0.002, -0.3}[draw() % 4];
+  const auto pixel_over = [=](Index row, Index column) {
+    const auto [y, x] =
+        std::array{static_cast<double>(row) / size, static_cast<double>(column) / size};
+    return Pixel{static_cast<Index>(999.51 + y + turn * x),
+                 static_cast<Index>(999.51 + x - turn * y)};
+  };
+  const auto rates = [&read](std::size_t, std::span<const PixelRun> runs) {
+    std::vector<double> all;
+    for (const PixelRun& run : runs) {
+      for (Index at = 0; at < run.count; ++at) all.push_back(rate_of(*read.insert(run[at]).first));
+    }
+    return all;
+  };
+  return {{100, 7, 170, 300}, pixel_over, {0, 100}, rates};
+}
+
+TEST(RainMap, GivesEachCellItsPixelsRainAlsoAfterItsCellsHaveMoved) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 draw(seed);
+    std::set<Pixel> read;
+    const RainGrid rain = drawn_grid(draw, read);
+    const Window box{90 + static_cast<Index>(draw() % 30), static_cast<Index>(draw() % 99), 165,
+                     310};
+    const RainMap first(rain, 0, {130, 130, 140, 140}, nullptr);
+    const RainMap map(rain, 0, box, &first);
+    const PlaneBuffer planes(box.grown(5), 2);
+    std::int64_t grains = map.fall(3.3, 4.1, planes.plane(0), planes.plane(1), box);
+    const std::vector<Window> wet = map.wet();
+    for_each_cell(box, [&](Index row, Index column) {
+      const double rate =
+          rain.cells.contains(row, column) ? rate_of(rain.pixel_over(row, column)) : 0;
+      const auto due =
+          std::llround(rate * 4.1 / scheme::kGrain) - std::llround(rate * 3.3 / scheme::kGrain);
+      ASSERT_EQ(*planes.plane(1).at(row, column) / scheme::kGrain, due) << seed;
+      grains -= due;
+      const auto has_it = [&](const Window& one) { return one.contains(row, column); };
+      ASSERT_TRUE(rate == 0 || std::ranges::any_of(wet, has_it));
+    });
+    ASSERT_EQ(grains, 0);
+  }
+}
+
+TEST(RainMap, TheCheckReadsThePixelsOverTheCellsAndNoOthers) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 draw(seed);
+    std::set<Pixel> read;
+    const RainGrid rain = drawn_grid(draw, read);
+    const Window cells{0, 50, 150, 400};
+    check_rain_grid(rain, cells);
+    std::set<Pixel> over;
+    for_each_cell(cells & rain.cells,
+                  [&](Index y, Index x) { over.insert(rain.pixel_over(y, x)); });
+    EXPECT_TRUE(read == over) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace flood

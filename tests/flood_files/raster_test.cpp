@@ -1,0 +1,105 @@
+#include "input/raster.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <fstream>
+#include <random>
+
+#include "core/parallel.hpp"
+#include "scratch_folder.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+
+class Rasters : public ScratchFolder {
+ protected:
+  void write_tiff(const std::string& name, GDALDataType type, int side,
+                  std::vector<double> values) {
+    start_gdal();
+    const GDALDatasetUniquePtr tiff(GetGDALDriverManager()->GetDriverByName("GTiff")->Create(
+        (folder_ / name).c_str(), side, side, 1, type, nullptr));
+    std::array<double, 6> transform{0, 1, 0, 0, 0, -1};
+    tiff->SetGeoTransform(transform.data());
+    ASSERT_EQ(tiff->GetRasterBand(1)->RasterIO(GF_Write, 0, 0, side, side, values.data(), side,
+                                               side, GDT_Float64, 0, 0, nullptr),
+              CE_None);
+  }
+
+  // Tiles that overlap, leave gaps and reach beyond it. `more` goes into its band.
+  RasterFile write_mosaic(std::uint64_t seed, const std::string& more) {
+    std::mt19937_64 draw(seed);
+    const GDALDataType type =
+        std::array{GDT_Float32, GDT_Float32, GDT_Float64, GDT_Int16, GDT_Byte}[draw() % 5];
+    const std::array marks{-9999.0, 0.0, 255.0, -9999.9, -0x1.fffffep127, kNan};
+    const double nodata = marks[draw() % marks.size()];
+    std::string band = more;
+    if (draw() % 4 != 0) band += fmt::format("<NoDataValue>{:.16g}</NoDataValue>", nodata);
+    for (int tile = 0; tile < 5; ++tile) {
+      std::vector<double> values(400);
+      for (double& value : values)
+        value = draw() % 3 == 0 ? nodata : static_cast<double>(draw() % 999) / 7;
+      if (draw() % 10 == 0)
+        values[draw() % 400] = std::array{nodata * (1 - 1e-7), kNan, -kNan}[draw() % 3];
+      write_tiff(fmt::format("{}.tif", tile), type, 20, values);
+      const bool is_complex = draw() % 4 != 0;
+      const double hidden = draw() % 10 == 0 ? marks[draw() % marks.size()] : nodata;
+      const std::array corner{static_cast<int>(draw() % 35) - 5, static_cast<int>(draw() % 35) - 5};
+      band += fmt::format(
+          R"(<{0}><SourceFilename relativeToVRT="1">{1}.tif</SourceFilename><SourceBand>1</SourceBand>
+             <SrcRect xOff="1" yOff="2" xSize="19" ySize="17"/>
+             <DstRect xOff="{2}" yOff="{3}" xSize="19" ySize="17"/>{4}</{0}>)",
+          is_complex ? "ComplexSource" : "SimpleSource", tile, corner[0], corner[1],
+          is_complex ? fmt::format("<NODATA>{:.16g}</NODATA>", hidden) : "");
+    }
+    std::ofstream(folder_ / "all.vrt") << fmt::format(
+        R"(<VRTDataset rasterXSize="40" rasterYSize="40"><GeoTransform>0,1,0,0,0,-1</GeoTransform>
+           <VRTRasterBand dataType="{}" band="1">{}</VRTRasterBand></VRTDataset>)",
+        GDALGetDataTypeName(type), band);
+    return {folder_ / "all.vrt"};
+  }
+};
+
+// Saves hold digests of those bits.
+TEST_F(Rasters, AMosaicReadFromItsTilesHasTheBitsThatGdalGives) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    const auto read = [&](const std::string& more) {
+      const Raster raster(write_mosaic(seed, more), Raster::Holds::kNumbers);
+      return raster.read(raster.grid());
+    };
+    const std::vector<double> plain = read("");
+    const std::vector<double> by_gdal =
+        read("<CategoryNames><Category>a</Category></CategoryNames>");
+    EXPECT_TRUE(
+        std::ranges::equal(std::as_bytes(std::span(plain)), std::as_bytes(std::span(by_gdal))))
+        << seed;
+  }
+}
+
+TEST_F(Rasters, ManyThreadsMayReadOne) {
+  const Raster raster(write_mosaic(1, ""), Raster::Holds::kNumbers);
+  const std::vector<double> all = raster.read(raster.grid());
+  use_threads(4);
+  in_parallel(4000, [&](std::size_t task) {
+    const auto row = static_cast<Index>(task * 17 % 40);
+    EXPECT_THAT(
+        raster.read({row, 0, row + 1, 40}),
+        testing::Pointwise(testing::NanSensitiveDoubleEq(),
+                           std::vector(all.begin() + 40 * row, all.begin() + 40 * (row + 1))));
+  });
+  use_threads(1);
+}
+
+TEST_F(Rasters, AMarkIsFoundAlthoughItsCliffIsAtTheWindowsBorder) {
+  std::vector<double> heights(1024, 20);
+  std::fill_n(heights.begin(), 512, -999);
+  write_tiff("dem.tif", GDT_Float32, 32, heights);
+  const Raster raster({folder_ / "dem.tif"}, Raster::Holds::kHeights);
+  EXPECT_THROW(raster.read({0, 0, 16, 32}), InputError);
+}
+
+}  // namespace
+}  // namespace flood

@@ -20,6 +20,7 @@
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
 #include "restores.hpp"
+#include "shortages.hpp"
 
 namespace polder::sim {
 namespace {
@@ -43,10 +44,12 @@ class Schedule : Observer {
                [this](Port& port) { play(port, script_, [this] { return mix(0, ++looks_); }); }),
         trace_(world_, verbosity),
         saboteur_(world_, plant),
-        random_(mix(seed, 4)) {
-    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_, &resumes_, &histories_,
-                        &copies_,         &output_,   &restarts_, &stalls_, &logs_,    &progress_,
-                        &voters_,         &faults_,   &nemesis_,  this};
+        random_(mix(seed, 4)),
+        shortages_(world_, ledger_, mix(seed, 8)) {
+    world_.observers = {&archive_keeper_, &saboteur_, &trace_,  &ledger_,   &resumes_,
+                        &histories_,      &copies_,   &output_, &restarts_, &stalls_,
+                        &logs_,           &progress_, &voters_, &faults_,   &nemesis_,
+                        &shortages_,      this};
     if (Random(mix(seed, 6)).percent(kRestoredPercent))
       world_.observers.push_back(&restores_.emplace(world_, ledger_, mix(seed, 7)));
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
@@ -58,6 +61,7 @@ class Schedule : Observer {
       progress_.allow_more_time();
       if (!hits_machines_singly(kind)) stalls_.excuse();
       was_faulted_ = true;
+      shortages_.note_fault();
       faults_in_run_.insert(kind);
       copies_.expect_nothing();
       was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
@@ -73,7 +77,7 @@ class Schedule : Observer {
       // An archive has all votes, and keeps runs apart by its lease.
       if (!coverage_.contains(kWithoutMajority) && !world_.archive)
         require_one_side_at_most(world_, Random(world_.agents.size()));
-      const bool was_refused = prepare_resume(all_hosts);
+      const bool was_refused = prepare_resume(all_hosts && !shortages_.is_short());
       all_hosts = was_refused || world_.random.percent(70);
       const bool was_whole = all_hosts && !was_refused && halted_whole();
       if (!was_refused && world_.random.percent(was_whole ? 20 : 50)) {
@@ -98,6 +102,7 @@ class Schedule : Observer {
   void restore_a_backup() {
     nemesis_.retire();
     faults_.on_run();
+    shortages_.retire();
     ledger_.listeners.clear();
     world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_,
                         &histories_,      &progress_, &*restores_};
@@ -158,6 +163,8 @@ class Schedule : Observer {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (entry.key != keys::kPlan) return;
     if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
+    const auto is_short = [](const PodView& view) { return machines_of(view) != view.seats; };
+    if (std::ranges::any_of(ledger_.plan()->views, is_short)) ++coverage_["resumed short-handed"];
     job_ = ledger_.plan()->job;
     runs_.push_back(name_of_run(ledger_.plan()->run));
   }
@@ -184,10 +191,11 @@ class Schedule : Observer {
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
     const std::size_t machines = world_.settings.machines;
-    const std::vector<Host*> late(
+    std::vector<Host*> late(
         hosts.begin() + (all_hosts ? std::ssize(hosts) : static_cast<std::ptrdiff_t>(machines)),
         hosts.end());
     hosts.resize(hosts.size() - late.size());
+    std::ranges::copy(shortages_.thin_out(hosts), std::back_inserter(late));
     if (!late.empty() && random_.percent(50)) boot_late(late);
     const bool spares_stand_by = all_hosts && world_.random.percent(50);
     std::set<std::string> founding;
@@ -294,6 +302,7 @@ class Schedule : Observer {
     const auto& farewells = ledger_.farewells();
     const auto refusal = std::ranges::find(farewells, Outcome::kRefused,
                                            [](const auto& left) { return left.ending.outcome; });
+    if (shortages_.is_short() && !ledger_.plan()) return true;
     if (refusal == farewells.end()) {
       require(was_faulted_, "a run with no fault {}",
               farewells.empty() ? "ended" : describe(farewells.front().ending));
@@ -357,6 +366,7 @@ class Schedule : Observer {
   ProgressCheck progress_{world_};
   Faults faults_{world_, ledger_, scenario_};
   Nemesis nemesis_{world_, faults_, scenario_.faults};
+  Shortages shortages_;
   std::optional<Restores> restores_;
   Coverage coverage_;
   std::vector<std::string> runs_;

@@ -7,6 +7,7 @@
 #include "agent/disk/save_folder.hpp"
 #include "agent/driver.hpp"
 #include "agent/fingerprint.hpp"
+#include "agent/host.hpp"
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
 #include "os/ipc/shared_memory.hpp"
@@ -32,6 +33,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
                    .fingerprint = fingerprint,
                    .own_run = own_run};
     self.member.id = random_id();
+    self.memory_bytes = available_memory_bytes();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
     if (signals().stop && !signals().terminate && !ending) {

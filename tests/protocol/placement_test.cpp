@@ -46,6 +46,21 @@ TEST(Roster, SpreadsTheCopiesOfARackOverAnother) {
   EXPECT_EQ(names(partners), "m3 m4 m5 m6 m7 m8 m0 m1 m2");
 }
 
+// Ten pods of 40, over which the hosts are dealt in turn.
+TEST(Roster, KeepsCopiesAndVotersOffNeighbouringHosts) {
+  std::vector<PodView> views(10);
+  for (int host = 0; host < 400; ++host) views[host % 10].seats.push_back(machine(host));
+  const Roster roster({Shape::parse("10x40"), 400}, views);
+  for (const Seat seat : Range<Seat>{Seat{0}, 400}) {
+    const auto [low, high] = std::minmax(roster.occupant(seat).id, roster.partner(seat).id);
+    EXPECT_EQ(index(high) - index(low), 200U);
+  }
+  const std::vector<MachineId> voters = due_voters(roster, 10);
+  ASSERT_EQ(voters.size(), 15U);
+  for (std::size_t first = 0; first + 7 < voters.size(); ++first)
+    EXPECT_GT(index(voters[first + 7]) - index(voters[first]), 100U);
+}
+
 TEST(Roster, FindsThreeDisksAndThreeKeepersInTwoDomains) {
   const PodView view{.seats = {machine(0, "a"), machine(1, "b"), machine(2, "a")}};
   const Roster roster({Shape::parse("3"), 3}, {view});

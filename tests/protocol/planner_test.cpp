@@ -112,6 +112,50 @@ TEST_F(Planner, KeepsSuchASaveFromAChangedProgram) {
   EXPECT_THAT(refusal(), HasSubstr("--start-over"));
 }
 
+TEST_F(Planner, ResumesOnTheMachinesThatAreLeft) {
+  save_job_at(10);
+  volunteers.pop_back();
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(4s))) << "the user may be starting it";
+  volunteers[1].own_run = 3;
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(1s)));
+  const Plan plan = std::get<Plan>(draw(4s));
+  EXPECT_EQ(plan.superstep, Superstep{10});
+  EXPECT_FALSE(plan.former_seat_count);
+  EXPECT_EQ(names(plan.views[0].seats), "m0 m1 m2");
+  EXPECT_EQ(names(plan.views[1].seats), "m3 m4 m3");
+}
+
+TEST_F(Planner, SharesTooFewMachinesAmongThePods) {
+  save_job_at(10);
+  volunteers.erase(volunteers.begin() + 5);
+  volunteers.erase(volunteers.begin() + 3);
+  const Plan plan = std::get<Plan>(draw());
+  for (const PodView& view : plan.views) EXPECT_EQ(count_domains(view.seats), 2U);
+}
+
+TEST_F(Planner, TooFewMachinesNeedTheVotersTheSaveAndTheMemory) {
+  save_job_at(10);
+  volunteers.resize(5);
+  volunteers[0].record->seat_memory_bytes = 100;
+  volunteers[3].memory_bytes = 500;
+  EXPECT_EQ(refusal(), "only 5 of 6 machines came, and m3 lacks the memory for 2 seats");
+  volunteers[3].memory_bytes = 600;
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw()));
+  wipe({1, 3});
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+  wipe({2});
+  EXPECT_THAT(refusal(), HasSubstr("are on none of these disks"));
+}
+
+TEST_F(Planner, OnlyResumesWithoutTheJoinHosts) {
+  volunteers[0].is_unchartered = true;
+  EXPECT_THAT(refusal(), HasSubstr("--join hosts"));
+  save_job_at(10);
+  EXPECT_EQ(std::get<Plan>(draw()).elders.size(), 6U);
+  start_over();
+  EXPECT_THAT(refusal(), HasSubstr("--join hosts"));
+}
+
 TEST_F(Planner, SpreadsEachPodOverTheHosts) {
   for (int number = 0; number < 6; ++number) {
     volunteers[number].member = machine(number, std::to_string(number / 2));
@@ -255,7 +299,7 @@ TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
 
 TEST_F(Planner, NeedsNoFullSetOfMachinesToSayThatAJobHasFinished) {
   save_job_at(10);
-  volunteers.pop_back();
+  volunteers.resize(3);
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kHalted);
   for (Volunteer& disk : volunteers) disk.record->finished = true;
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);

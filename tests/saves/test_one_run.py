@@ -128,7 +128,7 @@ def test_a_halt_before_the_start_names_the_save_and_keeps_start_over(fleet):
     fleet.options = "--shape 4 --machines 4 --cut-off-after 4"
     fleet.start(range(4))[0].wait_for_superstep(1)
     saved = fleet.stop(range(4))
-    for agent in fleet.start(range(3)):
+    for agent in fleet.start(range(2)):  # half of the voters
         assert f"job save at superstep {saved}" in agent.finish().stderr
 
     anew = "--start-over --resume-attempts 100"

@@ -40,7 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprin
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, link, saved_with, observes,
                                                 needs_causes, last_line, printed_bytes, was_stopped,
-                                                has_failed, entries)
+                                                has_failed, elders, seat_memory_bytes, entries)
 
 namespace {
 

@@ -36,11 +36,15 @@ DiskRecord DiskRecorder::draft() const {
                    .last_line = decisions.last_line,
                    .printed_bytes = decisions.printed_bytes,
                    .was_stopped = decisions.stopping,
-                   .entries = context_.entries};
+                   .entries = context_.entries,
+                   .elders = plan.elders,
+                   .seat_memory_bytes = decisions.seat_memory_bytes};
   if (decisions.needs_causes)
     take_newer(draft.entries, {{kShownCausesEntry, decisions.shown_causes}});
   if (is_of_this_job()) {
     draft.ids = record_->ids;
+    if (draft.seat_memory_bytes == 0 && record_->seat_count == draft.seat_count)
+      draft.seat_memory_bytes = record_->seat_memory_bytes;  // until this run has weighed a seat
     // A machine that returns to its run has yet to hear of what it once knew.
     if (record_->run == plan.run) {
       draft.job_save = std::max(draft.job_save, record_->job_save);

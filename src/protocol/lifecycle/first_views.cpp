@@ -38,6 +38,38 @@ void spread_domains(std::vector<PodView>& views, std::list<Volunteer>& spares) {
   }
 }
 
+// How many machines each pod gets.
+std::vector<std::size_t> share_out(const Seating& seating, std::size_t machines) {
+  std::vector<std::size_t> shares(seating.pods().count);
+  for (std::size_t round = 0; round < seating.machine_count(Pod{0}); ++round) {
+    for (const Pod pod : seating.pods()) {
+      if (machines == 0 || round >= seating.machine_count(pod)) continue;
+      ++shares[index(pod)];
+      --machines;
+    }
+  }
+  return shares;
+}
+
+bool is_empty(const Member& seat) { return seat.address.empty(); }
+
+// Trades among the machines alone, and then gives each empty seat to the least loaded of its pod.
+void complete(std::vector<PodView>& views, std::list<Volunteer>& spares) {
+  std::vector<PodView> packed = views;
+  for (PodView& view : packed) std::erase_if(view.seats, is_empty);
+  spread_domains(packed, spares);
+  for (std::size_t pod = 0; pod < views.size(); ++pod) {
+    const std::vector<Member>& machines = packed[pod].seats;
+    std::vector<Member>& seats = views[pod].seats;
+    for (std::size_t next = 0; Member & seat : seats) {
+      if (!is_empty(seat)) seat = machines[next++];
+    }
+    for (std::size_t at = 0; at < seats.size(); ++at) {
+      if (is_empty(seats[at])) seats[at] = least_loaded(views[pod], at, machines);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<PodView> seat_machines(const Settings& settings,
@@ -48,12 +80,14 @@ std::vector<PodView> seat_machines(const Settings& settings,
   for (const Pod pod : seating.pods()) {
     views.push_back({.seats = std::vector<Member>(seating.machine_count(pod))});
   }
+  std::vector<std::size_t> room = share_out(seating, volunteers.size());
   const auto try_seat = [&](const Member& member, std::size_t pod, std::size_t at, bool choosy) {
     std::vector<Member>& seats = views[pod].seats;
-    if (at >= seats.size() || !seats[at].address.empty()) return false;
+    if (room[pod] == 0 || at >= seats.size() || !is_empty(seats[at])) return false;
     if (choosy && std::ranges::find(seats, member.domain, &Member::domain) != seats.end())
       return false;
     seats[at] = member;
+    --room[pod];
     return true;
   };
   const auto old_seat = [&](const Volunteer& volunteer) -> std::optional<Seat> {
@@ -81,7 +115,8 @@ std::vector<PodView> seat_machines(const Settings& settings,
   for (const bool choosy : {true, false}) {
     for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
       for (std::size_t pod = 0; pod < views.size(); ++pod) {
-        if (at >= views[pod].seats.size() || !views[pod].seats[at].address.empty()) continue;
+        if (room[pod] == 0 || at >= views[pod].seats.size() || !is_empty(views[pod].seats[at]))
+          continue;
         const auto seated = std::ranges::find_if(pool, [&](const Volunteer& volunteer) {
           return try_seat(volunteer.member, pod, at, choosy);
         });
@@ -89,7 +124,7 @@ std::vector<PodView> seat_machines(const Settings& settings,
       }
     }
   }
-  spread_domains(views, pool);
+  complete(views, pool);
   return views;
 }
 

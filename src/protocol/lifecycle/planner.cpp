@@ -17,6 +17,11 @@ namespace {
 // How long to wait for machines that would make a better plan, once there are enough for one.
 constexpr Duration kStragglers = 3s;
 
+constexpr std::size_t kMostElders = 15;
+
+// A seat takes the memory of its workers, of its save, and of the copy of another's.
+constexpr std::uint64_t kStatesInASeat = 3;
+
 Plan plan_a_new_job(const Settings& settings, const Past& past,
                     const std::vector<Volunteer>& volunteers, std::uint64_t random) {
   const Seating seating(settings.shape, settings.machines);
@@ -101,6 +106,8 @@ std::optional<Ending> heed_missed_stop(const Past& past, const std::vector<Volun
                 .was_before_a_run = true};
 }
 
+bool goes_on(const Past& past, const Plan& plan) { return past.last && past.last->job == plan.job; }
+
 // Fills in where the plan starts from, or says why it cannot.
 std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
                                     const std::vector<Volunteer>& volunteers, Plan& plan) {
@@ -110,36 +117,49 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   if (!past.conflict.empty()) return refusal(past.conflict);
   if (auto obstacle = past.last ? resume(settings, past, volunteers, plan) : std::nullopt)
     return obstacle;
+  // A new job has no voters yet, so only the --join hosts keep it from beginning twice.
+  if (!goes_on(past, plan) && std::ranges::any_of(volunteers, &Volunteer::is_unchartered) &&
+      (past.starts_over || !has_finished_before(past, volunteers))) {
+    return shortage(settings, "a new job needs most of its --join hosts");
+  }
   if (plan.superstep > Superstep{} || past.starts_over) return std::nullopt;
   if (auto obstacle = refuse_to_start_anew(volunteers)) return obstacle;
   return has_finished_before(past, volunteers) ? std::optional(already_finished(past))
                                                : std::nullopt;
 }
 
-Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteers) {
+Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteers,
+               const std::string& obstacle) {
   const Past past = recall(volunteers);
   if (has_finished_before(past, volunteers) && !past.starts_over && past.conflict.empty() &&
       !refuse_to_start_anew(volunteers)) {
     return already_finished(past);
   }
-  return {
-      .outcome = Outcome::kHalted,
-      .reason = fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
-      .job_save = past.last.value_or(DiskRecord{}).job_save,
-      .was_before_a_run = true};
+  return {.outcome = Outcome::kHalted,
+          .reason = fmt::format("only {} of {} machines came{}{}", volunteers.size(),
+                                settings.machines, obstacle.empty() ? "" : ", and ", obstacle),
+          .job_save = past.last.value_or(DiskRecord{}).job_save,
+          .was_before_a_run = true};
+}
+
+// A job that goes on keeps its seats, and makes do with machines for the copies of each pod.
+std::size_t fewest_machines(const Settings& settings, bool goes_on) {
+  const bool can_share = goes_on && settings.protect && !settings.lone;
+  return can_share ? 2 * settings.shape.pod_count() : settings.machines;
 }
 
 // Leaves out the disks that the run must not touch, and says so if too few are left. Only an
-// unattended resume waits for more.
+// unattended resume makes do without them, or waits for more.
 std::optional<Ending> leave_out_strangers(const Settings& settings, const Plan& plan,
-                                          std::vector<Volunteer>& volunteers) {
+                                          std::size_t fewest, std::vector<Volunteer>& volunteers) {
   std::string reason;
   std::erase_if(volunteers, [&](const Volunteer& disk) {
     const std::optional<std::string> found = reason_to_stay_out(plan, disk);
     reason = found.value_or(reason);
     return found.has_value();
   });
-  if (volunteers.size() >= settings.machines) return std::nullopt;
+  if (volunteers.size() >= (settings.own_job || reason.empty() ? fewest : settings.machines))
+    return std::nullopt;
   return settings.own_job ? shortage(settings, reason) : refusal(reason);
 }
 
@@ -164,7 +184,7 @@ bool may_pass_over_a_save(const Plan& plan, const std::vector<Volunteer>& volunt
 bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer>& volunteers) {
   if (past.last && !past.last->voters.are_confirmed() && !past.has_majority()) return true;
   const std::set<bool> callers = missing_callers(volunteers);
-  if (!past.last || past.last->job != plan.job) return !callers.empty();
+  if (!goes_on(past, plan)) return !callers.empty();
   // It may have another history, which the run has to refuse, or to give up for good.
   if (callers.contains(true) || !volunteers.front().resume_from.empty()) return true;
   // It may have the rest of a newer save that a halt wrote.
@@ -201,24 +221,45 @@ void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
   }
 }
 
-}  // namespace
-
-ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
-                         std::size_t machines) {
-  const std::optional<DiskRecord> last = recall(disks).last;
-  if (!last) return {Superstep{}};
-  const Superstep whole =
-      find_origins(disks, *last, shape, machines, Usable::kAllSaves).superstep();
-  return {whole < last->job_save ? std::nullopt : std::optional(whole), last->job_save};
+std::vector<std::string> choose_elders(const std::vector<Volunteer>& volunteers) {
+  std::vector<std::string> elders(std::min(volunteers.size(), kMostElders));
+  for (std::size_t at = 0; at < elders.size(); ++at)
+    elders[at] = volunteers[at * volunteers.size() / elders.size()].member.address;
+  return elders;
 }
 
-std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
-                                                     std::vector<Volunteer> volunteers,
-                                                     Duration quiet, std::uint64_t random) {
-  if (volunteers.size() < settings.machines) {
-    if (quiet < settings.cut_off) return KeepWaiting{};
-    return too_few(settings, volunteers);
+// Agents that a halt has sent here come together. A user may start one after another.
+Duration wait_for_the_missing(const Settings& settings, const std::vector<Volunteer>& volunteers) {
+  const auto has_run = [](const Volunteer& agent) { return agent.own_run.has_value(); };
+  return std::ranges::any_of(volunteers, has_run) ? kStragglers : settings.cut_off;
+}
+
+std::optional<Ending> refuse_overfull(const Settings& settings, const Plan& plan,
+                                      const std::vector<Volunteer>& volunteers) {
+  const std::size_t seat_count = Seating(settings.shape, settings.machines).seats().count;
+  std::uint64_t seat_bytes = 0;
+  for (const Volunteer& disk : volunteers) {
+    if (const auto& record = disk.record; record && record->job == plan.job)
+      seat_bytes =
+          std::max(seat_bytes, record->seat_memory_bytes * record->seat_count / seat_count);
   }
+  std::map<MachineId, std::uint64_t> loads;
+  for (const PodView& view : plan.views) {
+    for (const Member& member : view.seats) ++loads[member.id];
+  }
+  for (const Volunteer& machine : volunteers) {
+    const std::uint64_t seats = loads[machine.member.id];
+    if (seats > 1 && machine.memory_bytes &&
+        seats * kStatesInASeat * seat_bytes > machine.memory_bytes)
+      return shortage(settings,
+                      fmt::format("{} lacks the memory for {} seats", machine.member.name, seats));
+  }
+  return std::nullopt;
+}
+
+std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
+                                                  std::vector<Volunteer> volunteers, Duration quiet,
+                                                  std::uint64_t random) {
   const bool patient = quiet < kStragglers;
   const auto willing =
       static_cast<std::size_t>(std::ranges::count(volunteers, false, &Volunteer::standby));
@@ -237,22 +278,56 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   if (!obstacle && quiet < settings.cut_off && may_pass_over_a_save(plan, volunteers))
     return KeepWaiting{};
   plan.run = name_run(plan.link, past.latest_run, random);
-  if (!obstacle) obstacle = leave_out_strangers(settings, plan, volunteers);
+  const std::size_t fewest = fewest_machines(settings, goes_on(past, plan));
+  if (!obstacle) obstacle = leave_out_strangers(settings, plan, fewest, volunteers);
   if (obstacle && (patient || (obstacle->may_pass && quiet < settings.cut_off)))
     return KeepWaiting{};
   if (obstacle) return *obstacle;
+  if (patient && volunteers.size() < settings.machines) return KeepWaiting{};
 
   plan.views = seat_machines(settings, volunteers, plan.job);
+  if (auto overfull = refuse_overfull(settings, plan, volunteers)) return *overfull;
+  plan.elders = choose_elders(volunteers);
   name_voters(settings, plan);
   locate_voters(volunteers, plan);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};
     // A job that has outlived a domain goes on as it was, unprotected.
-    if (plan.superstep > Superstep{} && !has_one_domain(view)) continue;
+    if (goes_on(past, plan) && !has_one_domain(view)) continue;
     return refusal("a protected pod needs three failure domains. Add hosts, or pass --protect off");
   }
   return plan;
+}
+
+}  // namespace
+
+ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                         std::size_t machines) {
+  const std::optional<DiskRecord> last = recall(disks).last;
+  if (!last) return {Superstep{}};
+  const Superstep whole =
+      find_origins(disks, *last, shape, machines, Usable::kAllSaves).superstep();
+  return {whole < last->job_save ? std::nullopt : std::optional(whole), last->job_save};
+}
+
+std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
+                                                     std::vector<Volunteer> volunteers,
+                                                     Duration quiet, std::uint64_t random) {
+  if (volunteers.size() >= settings.machines)
+    return plan_with(settings, std::move(volunteers), quiet, random);
+  if (volunteers.size() >= fewest_machines(settings, true) &&
+      quiet >= wait_for_the_missing(settings, volunteers)) {
+    auto drawn = plan_with(settings, volunteers, quiet, random);
+    if (std::holds_alternative<Plan>(drawn)) return drawn;
+    // Nothing is refused for good on the word of too few.
+    const Ending* obstacle = std::get_if<Ending>(&drawn);
+    if (obstacle && obstacle->was_asked) return drawn;
+    if (obstacle && quiet >= settings.cut_off)
+      return too_few(settings, volunteers, obstacle->reason);
+  }
+  if (quiet < settings.cut_off) return KeepWaiting{};
+  return too_few(settings, volunteers, "");
 }
 
 }  // namespace polder

@@ -44,10 +44,16 @@ std::vector<MachineId> due_voters(const Roster& roster, std::size_t pods) {
   const std::vector<Pod> voting = voting_pods(pods);
   for (const Pod pod : voting) {
     std::set<std::string_view> domains;
-    for (const Member& member : roster.view(pod).seats) {
-      if (domains.size() < kMostVoters / voting.size() && domains.insert(member.domain).second)
-        due.insert(member.id);
-    }
+    const std::vector<Member>& seats = roster.view(pod).seats;
+    const std::size_t share = kMostVoters / voting.size();
+    const auto consider = [&](const Member& member) {
+      if (domains.size() < share && domains.insert(member.domain).second) due.insert(member.id);
+    };
+    // Hosts are dealt around the pods, so equal seats of two pods are on neighbouring hosts.
+    const std::size_t stride = std::max<std::size_t>(seats.size() / share, 1);
+    for (std::size_t at = index(pod) * stride / pods; at < seats.size(); at += stride)
+      consider(seats[at]);
+    std::ranges::for_each(seats, consider);
   }
   return {due.begin(), due.end()};
 }

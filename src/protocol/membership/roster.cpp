@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kKeepers = 3;
 
+// In a smaller ring no seat is far from another.
+constexpr std::size_t kLeastSeatsToFace = 10;
+
 bool shares_domain(const std::vector<Member>& members, const Member& other) {
   return std::ranges::find(members, other.domain, &Member::domain) != members.end();
 }
@@ -40,6 +43,17 @@ std::size_t count_domains(const std::vector<Member>& members) {
 bool has_one_domain(const PodView& view) {
   return std::ranges::count(view.seats, view.seats.front().domain, &Member::domain) ==
          std::ssize(view.seats);
+}
+
+Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Member>& staying) {
+  std::vector<Member> ring;
+  for (std::size_t step = 1; step < view.seats.size(); ++step) {
+    const Member& member = view.seats[(seat + step) % view.seats.size()];
+    if (includes(staying, member.id)) ring.push_back(member);
+  }
+  return std::ranges::min(ring, {}, [&](const Member& member) {
+    return std::ranges::count(view.seats, member.id, &Member::id);
+  });
 }
 
 Roster::Roster(Seating seating, std::vector<PodView> views)
@@ -78,6 +92,8 @@ void Roster::add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) co
 const Member& Roster::partner(Seat seat) const {
   const std::vector<Member>& ring = view(seating_.pod_of(seat)).seats;
   const std::size_t own = offset(seat);
+  const Member& opposite = ring[(own + ring.size() / 2) % ring.size()];
+  if (ring.size() >= kLeastSeatsToFace && opposite.domain != ring[own].domain) return opposite;
   // Neighbours in one domain take successive partners, or one machine would hold all their copies.
   std::size_t passed_over = 0;
   for (std::size_t step = 1; step < ring.size(); ++step) {

@@ -15,6 +15,8 @@ std::vector<Member> former_members(const PodView& view);
 std::size_t count_domains(const std::vector<Member>& members);
 bool has_one_domain(const PodView& view);
 bool includes(const std::vector<Member>& members, MachineId id);
+// Who of `staying` should take over that seat. Among equals, the next in the ring.
+Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Member>& staying);
 
 class Roster {
  public:
@@ -31,7 +33,8 @@ class Roster {
   const Member& occupant(Seat seat) const;
   std::optional<Pod> pod_of(MachineId id) const;  // also of a former member
 
-  // The next failure domain in the pod's ring, or the occupant if there is no other.
+  // In a large pod, the machine half a ring away, since neighbouring hosts fail together. Otherwise
+  // the next failure domain in the ring, or the occupant if there is no other.
   const Member& partner(Seat seat) const;
   // The occupant, then its partner if there is one.
   std::vector<Member> holders(Seat seat) const;

@@ -57,18 +57,6 @@ std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<M
   return member;
 }
 
-// The least loaded survivor. Among equals, the next in the ring, which holds the seat's copy.
-Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Member>& staying) {
-  std::vector<Member> ring;
-  for (std::size_t step = 1; step < view.seats.size(); ++step) {
-    const Member& member = view.seats[(seat + step) % view.seats.size()];
-    if (includes(staying, member.id)) ring.push_back(member);
-  }
-  return std::ranges::min(ring, {}, [&](const Member& member) {
-    return std::ranges::count(view.seats, member.id, &Member::id);
-  });
-}
-
 }  // namespace
 
 PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,

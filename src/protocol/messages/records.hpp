@@ -103,11 +103,14 @@ struct DiskRecord {
   bool was_stopped = false;         // that run was asked to stop
   bool has_failed = false;          // as this machine saw it. The others may have gone on
   NamedEntries entries;
+  std::vector<std::string> elders;      // as in the plan
+  std::uint64_t seat_memory_bytes = 0;  // as in JobDecisions
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, link, saved_with, observes, needs_causes,
-                last_line, printed_bytes, was_stopped, has_failed, entries)
+                last_line, printed_bytes, was_stopped, has_failed, elders, seat_memory_bytes,
+                entries)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -140,9 +143,11 @@ struct Volunteer {
   std::set<JobId> outdated;              // those of its records whose inputs may have changed
   std::optional<std::uint64_t> own_run;  // of `own_job`: the last that this very agent was in
   std::vector<CauseLog> causes;  // on its disk, and in the archive. Only their outlines travel
-  POLDER_FIELDS(causes, member, founder, standby, fingerprint, record, files, archived, lost_record,
-                unread_file, machines, start_over, resume_from, own_job, former_job, callers,
-                outdated, own_run)
+  bool is_unchartered = false;   // it has founded the store without most of the --join hosts
+  std::optional<std::uint64_t> memory_bytes;  // that it has free for seats
+  POLDER_FIELDS(is_unchartered, memory_bytes, causes, member, founder, standby, fingerprint, record,
+                files, archived, lost_record, unread_file, machines, start_over, resume_from,
+                own_job, former_job, callers, outdated, own_run)
 };
 
 // A worker that ended before its time.
@@ -218,10 +223,14 @@ struct Plan {
   bool resumes_a_halt = false;
   std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
   NamedEntries entries;     // the newest that the last run has recorded
-  POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
-                origin_run, former_seat_count, machines, first_seat_count, voters, retired, link,
-                saved_with, starts_over, is_archived, resumes_a_halt, observers, last_line,
-                needs_causes, causes, may_differ, prints_again, heirs, archived_voters, entries)
+  // The addresses of a few machines from all over the fleet. Through them, those that are left
+  // after a halt find each other without the --join hosts.
+  std::vector<std::string> elders;
+  POLDER_FIELDS(elders, job, run, fingerprint, views, origins, origin_holders, printed, superstep,
+                job_save, origin_run, former_seat_count, machines, first_seat_count, voters,
+                retired, link, saved_with, starts_over, is_archived, resumes_a_halt, observers,
+                last_line, needs_causes, causes, may_differ, prints_again, heirs, archived_voters,
+                entries)
 };
 
 // The same for one pod that the plan in the store does not cover.

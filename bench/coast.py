@@ -188,8 +188,9 @@ def write_rain(path: Path, land: Land, seed: int, duration: float, is_fine: bool
     pixel_cells = 1 if is_fine else radar_cells
     pixels = np.arange(0, land.cells, pixel_cells)
     centres = (pixels + pixel_cells / 2) * CELL_METRES
+    period_seconds = math.ceil(duration / RAIN_PERIODS)
     axes = {
-        "time": (np.arange(RAIN_PERIODS) * duration / RAIN_PERIODS, "seconds since 2030-01-01"),
+        "time": (np.arange(RAIN_PERIODS) * period_seconds, "seconds since 2030-01-01"),
         "y": (land.north - centres, "m"),
         "x": (land.west + centres, "m"),
     }

@@ -80,6 +80,12 @@ class Mosaic {
  public:
   // Fills this worker's tile, row by row.
   using Cells = std::function<void(const Step& step, std::span<float> values)>;
+  // Or gives a function that fills any box in the tile, which saves a copy of the whole. Where the
+  // mosaic has threads, they all call that.
+  using Fill = std::function<void(const Box<2>& box, std::span<float> values)>;
+  using Parts = std::function<Fill(const Step& step)>;
+  // Runs a task for each number below a count.
+  using Threads = std::function<void(std::size_t, const std::function<void(std::size_t)>&)>;
   // Names within the store, and contents. They are written in this order.
   using Files = std::vector<std::pair<std::string, std::string>>;
   // Called on rank 0 once a frame is wholly on disk, with the text for the raster's .zarray.
@@ -99,6 +105,9 @@ class Mosaic {
 
   // Adds a frame, wherever a loop of the job may stand.
   void write(const Cells& cells, const Describe& describe) const;
+  void write(const Parts& parts, const Describe& describe) const;
+
+  void use_threads(Threads threads) { threads_ = std::move(threads); }  // to pack and write chunks
 
  private:
   friend class Drafts;
@@ -106,7 +115,8 @@ class Mosaic {
   Series frames() const;
   Grid grid(const Series& series, Index frame) const;
   Writer writer(const Series& series, Index frame) const;
-  void write_tile(const Step& step, const Writer& writer, const Cells& cells) const;
+  void write_tile(const Step& step, const Writer& writer, const Parts& parts) const;
+  Parts parts_of(const Cells& cells) const;
   void publish(const Writer& to, const Describe& describe) const;
 
   core::Worker* worker_;
@@ -116,6 +126,7 @@ class Mosaic {
   std::vector<Box<3>> tiles_;
   std::filesystem::path folder_;
   State<Index> written_;
+  Threads threads_;
 };
 
 // Frames that may yet be taken back. They wait on disk, where no reader sees them.
@@ -129,6 +140,7 @@ class Drafts {
 
   // Each stands where a loop of the job may. `label` is the program's own, such as a time.
   void add(const Mosaic::Cells& cells, double label) const;
+  void add(const Mosaic::Parts& parts, double label) const;
   void publish(const Describe& describe) const;  // makes all drafts the mosaic's next frames
   void discard() const { publish({}); }
 

@@ -28,9 +28,9 @@ File open_file(const fs::path& path, const char* mode) {
   throw std::system_error(reason, fmt::format("cannot {} '{}'", verb, path.string()));
 }
 
-void sync_folder(const fs::path& folder) {
-  const File entries = open_file(folder, "re");
-  if (!entries || ::fsync(fileno(entries.get())) != 0) cannot("write", folder);
+void sync(const fs::path& path) {
+  const File file = open_file(path, "re");
+  if (!file || ::fsync(fileno(file.get())) != 0) cannot("write", path);
 }
 
 // A new folder, like a file, survives a power cut only once the folder above it is synced.
@@ -38,21 +38,34 @@ void make_folder(const fs::path& folder) {
   if (fs::is_directory(folder)) return;
   make_folder(folder.parent_path());
   fs::create_directory(folder);
-  sync_folder(folder.parent_path());
+  sync(folder.parent_path());
 }
 
-// Sets errno if it fails. A machine that was given up for lost may still be writing, so each draft
-// has its own name.
-bool write_through_draft(const fs::path& path, std::string_view bytes, const fs::path& drafts,
-                         const std::function<bool()>& is_wanted) {
-  if (::mkdir(drafts.c_str(), 0777) != 0 && errno != EEXIST) return false;
+// A machine that was given up for lost may still be writing, so each draft has its own name.
+void write_through_drafts(std::span<const fs::path> paths, const BytesOf& bytes_of,
+                          const fs::path& drafts, const std::function<bool()>& is_wanted,
+                          const ForEach& for_each) {
+  if (::mkdir(drafts.c_str(), 0777) != 0 && errno != EEXIST) cannot("write", paths[0]);
   std::random_device random;
-  const fs::path draft = drafts / fmt::format("{:08x}{:08x}", random(), random());
-  const File file = open_file(draft, "wxe");
-  if (file && !is_wanted()) return ::unlink(draft.c_str()) == 0;
-  return file && std::fwrite(bytes.data(), 1, bytes.size(), file.get()) == bytes.size() &&
-         std::fflush(file.get()) == 0 && ::fsync(fileno(file.get())) == 0 &&
-         std::rename(draft.c_str(), path.c_str()) == 0;
+  const std::string stem = drafts / fmt::format("{:08x}{:08x}-", random(), random());
+  const auto draft = [&](std::size_t at) { return stem + std::to_string(at); };
+  for_each(paths.size(), [&](std::size_t at) {
+    const std::string bytes = bytes_of(at);
+    File file = open_file(draft(at), "wxe");
+    if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
+        std::fflush(file.get()) != 0) {
+      cannot("write", paths[at]);
+    }
+    ::sync_file_range(fileno(file.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
+    if (std::fclose(file.release()) != 0) cannot("write", paths[at]);
+  });
+  for_each(paths.size(), [&](std::size_t at) { sync(draft(at)); });
+  const bool are_wanted = is_wanted();
+  for (std::size_t at = 0; at < paths.size(); ++at) {
+    const std::string from = draft(at);
+    if ((are_wanted ? std::rename(from.c_str(), paths[at].c_str()) : ::unlink(from.c_str())) != 0)
+      cannot("write", paths[at]);
+  }
 }
 
 bool inflate_into(std::string& packed, std::string& out) {
@@ -99,17 +112,33 @@ std::optional<std::string> read_file(const fs::path& path) {
 
 void replace_file(const fs::path& path, std::string_view bytes, const fs::path& drafts,
                   const std::function<bool()>& is_wanted) {
+  replace_files(
+      {&path, 1}, [&](std::size_t) { return std::string(bytes); }, drafts, is_wanted, one_by_one);
+}
+
+void one_by_one(std::size_t count, const std::function<void(std::size_t)>& task) {
+  for (std::size_t number = 0; number < count; ++number) task(number);
+}
+
+void replace_files(std::span<const fs::path> paths, const BytesOf& bytes_of, const fs::path& drafts,
+                   const std::function<bool()>& is_wanted, const ForEach& for_each) {
   constexpr int kMostDrafts = 3;
+  if (paths.empty()) return;
   make_folder(drafts.parent_path());
-  make_folder(path.parent_path());
-  for (int attempt = 1; !write_through_draft(path, bytes, drafts, is_wanted); ++attempt) {
-    if ((errno != ENOENT && errno != ESTALE) || attempt == kMostDrafts) cannot("write", path);
+  make_folder(paths[0].parent_path());
+  for (int attempt = 1;; ++attempt) {
+    try {
+      write_through_drafts(paths, bytes_of, drafts, is_wanted, for_each);
+      return sync(paths[0].parent_path());
+    } catch (const std::system_error& error) {
+      const int code = error.code().value();
+      if ((code != ENOENT && code != ESTALE) || attempt == kMostDrafts) throw;
+    }
   }
-  sync_folder(path.parent_path());
 }
 
 void remove_file(const fs::path& path) {
-  if (fs::remove(path)) sync_folder(path.parent_path());
+  if (fs::remove(path)) sync(path.parent_path());
 }
 
 std::vector<fs::path> list_folder(const fs::path& folder) {
@@ -120,7 +149,7 @@ std::vector<fs::path> list_folder(const fs::path& folder) {
 void move_files(const std::vector<fs::path>& files, const fs::path& folder) {
   make_folder(folder);
   for (const fs::path& file : files) fs::rename(file, folder / file.filename());
-  sync_folder(folder);
+  sync(folder);
 }
 
 std::string blosc_lz4(std::string_view bytes, std::size_t element_size) {

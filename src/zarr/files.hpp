@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,16 @@ void move_files(const std::vector<std::filesystem::path>& files,
 // removed `drafts`, asks again before it can rename anything.
 void replace_file(const std::filesystem::path& path, std::string_view bytes,
                   const std::filesystem::path& drafts, const std::function<bool()>& is_wanted);
+
+// Runs a task for each number below a count, on any threads.
+using ForEach = std::function<void(std::size_t, const std::function<void(std::size_t)>&)>;
+void one_by_one(std::size_t count, const std::function<void(std::size_t)>& task);
+
+// As replace_file, for files in one folder, which share the disk's commits.
+using BytesOf = std::function<std::string(std::size_t number)>;
+void replace_files(std::span<const std::filesystem::path> paths, const BytesOf& bytes_of,
+                   const std::filesystem::path& drafts, const std::function<bool()>& is_wanted,
+                   const ForEach& for_each);
 
 inline constexpr int kBloscLevel = 5;
 

@@ -6,7 +6,16 @@
 
 namespace polder::zarr {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+Block block_of(std::span<float> values, const Box<3>& box) {
+  return {std::span(reinterpret_cast<char*>(values.data()), values.size_bytes()), box,
+          sizeof(float)};
+}
+
+}  // namespace
 
 Mosaic::Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& tiles,
                const fs::path& folder)
@@ -21,7 +30,8 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const fs::path& folder, const 
       bounds_{{}, {1, extents[0], extents[1]}},
       chunk_{1, chunk[0], chunk[1]},
       folder_(fs::absolute(folder)),
-      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {
+      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))),
+      threads_(one_by_one) {
   frames().settle(group_);
 }
 
@@ -61,14 +71,27 @@ Writer Mosaic::writer(const Series& series, Index frame) const {
           sizeof(float)};
 }
 
-void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cells) const {
+Mosaic::Parts Mosaic::parts_of(const Cells& cells) const {
+  return [&](const Step& step) -> Fill {
+    const Box<3>& tile = tiles_[group_.member()];
+    std::vector<float> all(tile.size());
+    cells(step, all);
+    return [tile, all = std::move(all)](const Box<2>& box, std::span<float> values) mutable {
+      copy_cells(block_of(all, tile), block_of(values, core::widen(box)));
+    };
+  };
+}
+
+void Mosaic::write_tile(const Step& step, const Writer& writer, const Parts& parts) const {
   const Box<3>& tile = tiles_[group_.member()];
   if (tile.empty()) return;
-  std::vector<float> values(tile.size());
-  cells(step, values);
-  writer.write_tile(
-      {std::span(reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)), tile,
-       sizeof(float)});
+  const auto fill = [&, fill_box = parts(step)](const Block& chunk) {
+    const Box<3> box = intersection(chunk.box, tile);
+    std::vector<float> values(box.size());
+    fill_box({{box.begin[1], box.begin[2]}, {box.end[1], box.end[2]}}, values);
+    copy_cells(block_of(values, box), chunk);
+  };
+  writer.write_tile(std::cref(fill), threads_);
 }
 
 void Mosaic::publish(const Writer& to, const Describe& describe) const {
@@ -79,9 +102,13 @@ void Mosaic::publish(const Writer& to, const Describe& describe) const {
 }
 
 void Mosaic::write(const Cells& cells, const Describe& describe) const {
+  write(parts_of(cells), describe);
+}
+
+void Mosaic::write(const Parts& parts, const Describe& describe) const {
   write_in_phases(group_, written_, folder_,
                   {[&](Index frame) { return writer(frames(), frame); },
-                   [&](const Step& step, const Writer& to) { write_tile(step, to, cells); },
+                   [&](const Step& step, const Writer& to) { write_tile(step, to, parts); },
                    [&](const Writer& to) { publish(to, describe); }});
 }
 
@@ -105,15 +132,15 @@ std::vector<fs::path> Drafts::files_of(const Series& series, Index number,
 
 void Drafts::show(const Draft& draft, Index number, Index frame) const {
   const Progress progress(mosaic_.frames(), frame, mosaic_.group_.member());
-  const std::vector<fs::path> from = files_of(series(), number, draft);
-  const std::vector<fs::path> to = files_of(mosaic_.frames(), frame, draft);
-  for (std::size_t at = 0; at < from.size(); ++at) {
-    if (const auto bytes = read_file(from[at])) {
-      progress.put(to[at], *bytes);
-    } else if (!fs::exists(to[at])) {  // or else this is a replay
-      throw std::runtime_error(fmt::format("'{}' is missing", from[at].string()));
-    }
-  }
+  const std::vector<fs::path> drafts = files_of(series(), number, draft);
+  const std::vector<fs::path> chunks = files_of(mosaic_.frames(), frame, draft);
+  const auto bytes_of = [&](std::size_t at) {
+    std::optional<std::string> bytes = read_file(drafts[at]);
+    if (!bytes) bytes = read_file(chunks[at]);  // this is a replay
+    if (!bytes) throw std::runtime_error(fmt::format("'{}' is missing", drafts[at].string()));
+    return std::move(*bytes);
+  };
+  progress.put(chunks, bytes_of, mosaic_.threads_);
   progress.tidy();
 }
 
@@ -130,8 +157,12 @@ void Drafts::retire(std::span<const Draft> drafts, Index first) const {
 }
 
 void Drafts::add(const Mosaic::Cells& cells, double label) const {
+  add(mosaic_.parts_of(cells), label);
+}
+
+void Drafts::add(const Mosaic::Parts& parts, double label) const {
   const auto write_tile = [&](const Step& step, const Writer& writer) {
-    mosaic_.write_tile(step, writer, cells);
+    mosaic_.write_tile(step, writer, parts);
     step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,

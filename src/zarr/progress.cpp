@@ -61,7 +61,7 @@ bool Progress::is_marked_by_another_job() const {
 void Progress::withdraw() const {
   if (series_.kind == Series::kDrafts) return;
   if (series_.kind == Series::kWholeArrays || write_ == 0) return hide_array(folder());
-  const auto rewrite = std::bind_front(&Progress::put, this);
+  const auto rewrite = [this](const fs::path& path, std::string_view bytes) { put(path, bytes); };
   series_.kind == Series::kFrames ? hide_frames(folder(), write_, rewrite)
                                   : hide_frames_and_their_axis(folder(), write_, rewrite);
 }
@@ -88,6 +88,18 @@ void Progress::replace(const fs::path& path, std::string_view bytes) const {
 
 void Progress::put(const fs::path& path, std::string_view bytes) const {
   replace_file(path, bytes, half_written_, [] { return true; });
+}
+
+void Progress::replace(std::span<const fs::path> paths, const BytesOf& bytes_of,
+                       const ForEach& for_each) const {
+  replace_files(
+      paths, bytes_of, half_written_, [this] { return !is_past(); }, for_each);
+}
+
+void Progress::put(std::span<const fs::path> paths, const BytesOf& bytes_of,
+                   const ForEach& for_each) const {
+  replace_files(
+      paths, bytes_of, half_written_, [] { return true; }, for_each);
 }
 
 void Progress::tidy() const {

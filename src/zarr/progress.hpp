@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "polder/job.hpp"
+#include "zarr/files.hpp"
 
 namespace polder::zarr {
 
@@ -57,9 +58,13 @@ class Progress {
   // Replaces any file of the store, unless the write is past. What this member has left half
   // written stays until `tidy`, which every replay comes to as well.
   void replace(const std::filesystem::path& path, std::string_view bytes) const;
+  void replace(std::span<const std::filesystem::path> paths, const BytesOf& bytes_of,
+               const ForEach& for_each) const;
   void tidy() const;
   // Whatever the mark says, for bytes that are the same in every replay.
   void put(const std::filesystem::path& path, std::string_view bytes) const;
+  void put(std::span<const std::filesystem::path> paths, const BytesOf& bytes_of,
+           const ForEach& for_each) const;
 
   // Hides this write and all later ones, if an earlier run made any.
   void take_back(core::Settling when) const;

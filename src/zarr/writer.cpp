@@ -25,14 +25,24 @@ Writer::Writer(Progress progress, const Grid& grid, std::vector<Box<3>> tiles, i
       element_size_(element_size) {}
 
 void Writer::write_tile(const Block& cells) const {
+  write_tile([&](const Block& part) { copy_cells(cells, part); }, one_by_one);
+}
+
+void Writer::write_tile(const std::function<void(const Block&)>& fill,
+                        const ForEach& for_each) const {
   if (progress_.is_past()) return;
+  std::vector<Box<3>> boxes;
+  std::vector<fs::path> paths;
   for (const Box<3>& chunk : own_chunks()) {
-    const Box<3> box = shared(chunk) ? intersection(chunk, tiles_[member_]) : chunk;
-    std::string bytes(box.size() * element_size_, '\0');
-    copy_cells(cells, {bytes, box, element_size_});
-    progress_.replace(shared(chunk) ? piece_path(chunk, member_) : path_of(chunk),
-                      blosc_lz4(bytes, element_size_));
+    boxes.push_back(shared(chunk) ? intersection(chunk, tiles_[member_]) : chunk);
+    paths.push_back(shared(chunk) ? piece_path(chunk, member_) : path_of(chunk));
   }
+  const auto packed = [&](std::size_t at) {
+    std::string bytes(boxes[at].size() * element_size_, '\0');
+    fill({bytes, boxes[at], element_size_});
+    return blosc_lz4(bytes, element_size_);
+  };
+  progress_.replace(paths, packed, for_each);
 }
 
 void Writer::join_pieces() const {

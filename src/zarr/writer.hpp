@@ -22,6 +22,8 @@ class Writer {
          std::size_t element_size);
 
   void write_tile(const Block& cells) const;
+  // `fill` sets the cells of the tile that a block has.
+  void write_tile(const std::function<void(const Block&)>& fill, const ForEach& for_each) const;
   void join_pieces() const;
   void remove_pieces() const;
 

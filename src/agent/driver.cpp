@@ -47,12 +47,6 @@ constexpr int kCutOffsInAnAttempt = 5;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
-bool leads_a_pod(const Status& status, MachineId id) {
-  if (!status.pod || index(*status.pod) >= status.pods.size()) return false;
-  const std::vector<Member>& seats = status.pods[index(*status.pod)].view.seats;
-  return !seats.empty() && seats.front().id == id;
-}
-
 std::optional<Archive> archive_of(const AgentOptions& options) {
   if (options.archive.empty()) return std::nullopt;
   return Archive(options.archive, options.settings.start_over);
@@ -364,7 +358,7 @@ void Driver::publish(Time now) {
   workers_.describe(report, now);
   report.hints.insert(inputs_.hints().begin(), inputs_.hints().end());
 
-  const bool is_main_source = !is_local || leads_a_pod(report.status, self_.member.id);
+  const bool is_main_source = !is_local || report.leads_a_pod();
   has_news_ = false;
   published_ = now;
   const Duration gap = is_main_source ? kLeaderReportGap : kMemberReportGap;

@@ -6,8 +6,10 @@
 #include "cli/drill/check.hpp"
 #include "cli/drill/drill.hpp"
 #include "cli/launch/run.hpp"
+#include "cli/remote/transport/hub.hpp"
 #include "cli/remote/transport/relay.hpp"
 #include "cli/remote/transport/stand_in.hpp"
+#include "cli/remote/transport/trunk.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
 #include "os/descriptor.hpp"
@@ -81,9 +83,11 @@ int dispatch(int count, char** words) {
   CLI::App& keygen = *app.add_subcommand("keygen", "Make the key that a job's machines share");
   keygen.add_option("file,--key", path, "Where to write it")->type_name("FILE")->required();
 
-  // The two ends of a launcher's connection to a machine on another host.
+  // The parts of a launcher's connection to a machine on another host.
   CLI::App& stand_in = *app.add_subcommand("stand-in")->group("");
   add_directory(stand_in, path);
+  CLI::App& trunk = *app.add_subcommand("trunk")->group("");
+  CLI::App& hub = *app.add_subcommand("hub")->group("");
   CLI::App& relay = *app.add_subcommand("relay")->group("");
 
   // What follows `--` is the program's, word for word, so the parser never sees it.
@@ -111,6 +115,8 @@ int dispatch(int count, char** words) {
   if (drill) return drill_job(drill_options);
   if (check) return check_program(check_options);
   if (stand_in) return remote::run_stand_in(path);
+  if (trunk && !run_options.program.empty()) return remote::run_trunk(run_options.program);
+  if (hub) return remote::run_hub();
   if (relay) return remote::run_relay();
   if (keygen) {
     JobKey::generate().save(path);

@@ -36,11 +36,21 @@ std::optional<std::string_view> content_of(std::string_view file) {
 
 }  // namespace
 
+bool AgentReport::leads_a_pod() const {
+  if (!status.pod || index(*status.pod) >= status.pods.size()) return false;
+  const std::vector<Member>& members = status.pods[index(*status.pod)].view.seats;
+  return !members.empty() && members.front().id == member.id;
+}
+
+std::string format_report(const AgentReport& report) {
+  const std::string content = encode(report).header;
+  return checksum_of(content) + content;
+}
+
 bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
   const std::filesystem::path draft = directory / kReportDraftFile;
   const std::filesystem::path path = directory / kReportFile;
-  std::string content = encode(report).header;
-  content.insert(0, checksum_of(content));
+  const std::string content = format_report(report);
   const auto write = [&](const std::filesystem::path& to, std::ios::openmode mode) {
     std::ofstream file(to, std::ios::binary | mode);
     file << content;

@@ -56,6 +56,8 @@ struct AgentReport {
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
+
+  bool leads_a_pod() const;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
                 forecast, hints, shared_memory_bytes, memory_bytes, bytes_sent, left, ending,
                 has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
@@ -71,6 +73,7 @@ bool has_report_of_another_version(const std::filesystem::path& directory);
 // The two halves of read_report. The first gives an empty text if there is no file.
 std::string read_report_file(const std::filesystem::path& directory);
 std::optional<AgentReport> parse_report(std::string_view file);
+std::string format_report(const AgentReport& report);
 
 void add(TimeSpent& sum, const TimeSpent& more, int times = 1);
 

@@ -138,6 +138,10 @@ void add_host_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--ssh", options.ssh, "As in 'ssh -p 2222' (default ssh)")
       ->type_name("COMMAND")
       ->needs("--hosts");
+  app.add_option("--logins", options.logins,
+                 "Log in to so many hosts, and from there to the rest (default 64)")
+      ->type_name("N")
+      ->check(between(1, 1e6));
   app.add_option("--scratch", options.scratch, "For saves, on each host (default: in --dir)")
       ->type_name("DIR");
   app.add_option("--collect", options.collect, "Bring here what the program writes in this folder")

@@ -47,6 +47,7 @@ struct RunOptions {
   // Machines on other hosts.
   std::filesystem::path host_file;
   std::string ssh = "ssh";
+  unsigned logins = 0;  // from the launching machine. Zero to choose
   std::filesystem::path scratch;
   std::filesystem::path collect;
   std::vector<std::string> variables;

@@ -12,10 +12,12 @@
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/disk_claim.hpp"
+#include "cli/remote/launch_tree.hpp"
 #include "cli/remote/transport/call.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::remote {
 namespace {
@@ -30,20 +32,19 @@ constexpr Duration kStragglerTime = 10s;  // once most hosts have answered
 // A question to one host.
 struct Inquiry {
   std::string host;
-  std::vector<std::string> command;
-  unsigned calls = 0;
+  Routes routes;
   std::optional<Call> call;
 };
 
 // Returns whether there is no more to wait for. A host that fails here fails again in the run,
 // which says why.
 bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
-  if (!inquiry.call || inquiry.call->wire->is_closed()) {
-    if (inquiry.calls++ == kCallsToStart) return true;
-    inquiry.call.emplace(inquiry.command).wire->send(order);
+  if (!inquiry.call || inquiry.call->wire().is_closed()) {
+    if (inquiry.call) inquiry.routes.end_call(false);
+    if (inquiry.routes.rounds() == Routes::kRoundsToStart) return true;
+    inquiry.call.emplace(inquiry.routes.next()).wire().send(order);
   }
-  inquiry.call->complaints->receive(0ms);
-  const std::vector<std::string> answers = inquiry.call->wire->receive(0ms).messages;
+  const std::vector<std::string> answers = inquiry.call->receive(0ms).messages;
   if (answers.empty()) return false;
   auto answer = decode<Survey>(answers.front());
   for (SeenDisk& disk : answer.disks) disk.host = inquiry.host;
@@ -54,10 +55,11 @@ bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
 }
 
 Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
+  raise_descriptor_limit();
+  const LaunchTree tree(options, fleet);
   std::list<Inquiry> open;
   for (const AgentSlot& slot : fleet.slots) {
-    if (slot.place == 0)
-      open.emplace_back(slot.host.name, relay_command(options, fleet, slot.host));
+    if (slot.place == 0) open.emplace_back(slot.host.name, Routes(tree.routes_to(slot.host.name)));
   }
   const std::size_t hosts = count_hosts(fleet);
   const Order order{.scratch = fs::absolute(scratch_of(options)), .only_surveys = true};

@@ -108,8 +108,11 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
   for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     const std::string host =
         spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
-    founders_.push_back(format_address({host, port_of(fleet.slots[slot])}));
+    const std::string ip = ip_of(host).value_or(host);
+    founders_.push_back({host, spans_hosts_ && is_loopback(ip) ? ip_towards(others) : ip,
+                         port_of(fleet.slots[slot])});
   }
+  if (fleet.slots.size() > 1) common_.founders = founders_;
   if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
 }
 
@@ -127,8 +130,7 @@ std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
-  Assignment assignment{host.name, relay_command(options_, fleet_, host), common_,
-                        options_.archive};
+  Assignment assignment{host.name, tree_.routes_to(host.name), common_, options_.archive};
   Order& order = assignment.order;
   order.name = slot.name;
   order.host = host.name;
@@ -140,7 +142,6 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
   add("--domain=" + host.name);
   add(fmt::format("--port={}", port_of(slot)));
-  if (fleet_.slots.size() > 1) add(fmt::format("--join={}", fmt::join(founders_, ",")));
   if (fleet_.is_lone) {
     add(fmt::format("--address={}", kLoopback));
   } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/launch/saved_disks.hpp"
-#include "cli/remote/fleet.hpp"
+#include "cli/remote/launch_tree.hpp"
 #include "cli/remote/transport/stand_in.hpp"
 
 namespace polder::remote {
@@ -32,9 +32,10 @@ class Assignments {
   const RunOptions& options_;
   const Settings& settings_;
   const Fleet& fleet_;
+  LaunchTree tree_{options_, fleet_};
   SavedDisks saved_;
   Order common_;
-  std::vector<std::string> founders_;
+  std::vector<Founder> founders_;
   bool spans_hosts_ = false;  // so that a loopback address is of no use
 };
 

@@ -14,7 +14,7 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kMaxAgentsOnHost = 64;
-constexpr std::size_t kMaxAgents = 4096;
+constexpr std::size_t kMaxAgents = 20000;
 
 std::size_t divide_up(std::size_t amount, std::size_t parts) {
   return (amount + parts - 1) / parts;
@@ -55,10 +55,15 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
   if (is_lone) machines = shape.pod_count();
   const std::size_t most_on_host = divide_up(machines, working);
   const std::size_t agents = machines + hosts.size() - working;
-  if (most_on_host > kMaxAgentsOnHost || agents > kMaxAgents) {
+  if (most_on_host > kMaxAgentsOnHost) {
+    throw UsageError(
+        fmt::format("that makes {} agents on a host, and the limit is {}. Use fewer, larger pods",
+                    most_on_host, kMaxAgentsOnHost));
+  }
+  if (agents > kMaxAgents) {
     throw UsageError(fmt::format(
-        "that makes {} agents, {} on a host, and the limits are {} and {}. Use fewer, larger pods",
-        agents, most_on_host, kMaxAgents, kMaxAgentsOnHost));
+        "that makes {} agents with the spares, and the limit is {}. Use fewer hosts or pods",
+        agents, kMaxAgents));
   }
 
   Fleet fleet{.machines = static_cast<unsigned>(machines), .is_lone = is_lone};
@@ -107,12 +112,6 @@ std::string host_names(const Fleet& fleet) {
   std::set<std::string> names;
   for (const AgentSlot& slot : fleet.slots) names.insert(slot.host.name);
   return fmt::format("{}", fmt::join(names, ", "));
-}
-
-std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,
-                                       const remote::Host& host) {
-  return fleet.uses_slurm ? remote::relay_over_slurm(host)
-                          : remote::relay_over_ssh(options.ssh, host);
 }
 
 bool leave_out_drained(Fleet& fleet) {

@@ -31,10 +31,6 @@ Fleet assemble_fleet(const RunOptions& options);
 std::size_t count_hosts(const Fleet& fleet);
 std::string host_names(const Fleet& fleet);
 
-// Runs `polder relay` on that host.
-std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,
-                                       const remote::Host& host);
-
 // For another attempt: spares and the other hosts take the place of each host that had a drain.
 // False if none is left.
 bool leave_out_drained(Fleet& fleet);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <iterator>
 #include <regex>
 #include <sstream>
@@ -99,12 +101,22 @@ std::vector<Host> read_host_file(const fs::path& path) {
 }
 
 // The path is all that the host's shell gets to see.
-std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host) {
+std::vector<std::string> polder_over_ssh(const std::string& ssh, const Host& host,
+                                         std::string_view subcommand) {
   std::vector<std::string> command = ssh_command(
       ssh, host, {"-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"});
   command.push_back(fmt::format(
-      "exec '{}' relay", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')")));
+      "exec '{}' {}", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')"),
+      subcommand));
   return command;
+}
+
+std::optional<std::string> ip_of(const std::string& host) {
+  asio::io_context loop;
+  std::error_code unknown;
+  const auto entries = asio::ip::tcp::resolver(loop).resolve(host, "", unknown);
+  if (entries.empty()) return std::nullopt;
+  return entries.begin()->endpoint().address().to_string();
 }
 
 std::string address_for_ssh(const std::string& ssh, const Host& host) {

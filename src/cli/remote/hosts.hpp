@@ -24,8 +24,12 @@ std::vector<std::string> words_of(const std::string& text);
 std::vector<Host> parse_host_file(std::string_view text, const std::string& source);
 std::vector<Host> read_host_file(const std::filesystem::path& path);
 
-// `ssh` is the command with its options, separated by spaces.
-std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host);
+// Runs that command of `polder` there. `ssh` has its options, separated by spaces.
+std::vector<std::string> polder_over_ssh(const std::string& ssh, const Host& host,
+                                         std::string_view subcommand);
+
+// None if this machine does not know the name.
+std::optional<std::string> ip_of(const std::string& host);
 
 // The host's real name, if ssh knows it under an alias.
 std::string address_for_ssh(const std::string& ssh, const Host& host);

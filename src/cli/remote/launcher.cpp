@@ -31,7 +31,6 @@ constexpr Duration kKillTime = 3s;  // for a kill to reach every host
 constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
-constexpr unsigned kLoginsPerSecond = 8;  // on one host: sshd drops some beyond ten at a time
 constexpr std::size_t kHints = 8;
 constexpr unsigned kMaxSuccessions = 20;  // of one machine's stand-ins, which may die as they start
 
@@ -317,10 +316,8 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
 }
 
 Ending RemoteRun::run() {
-  for (const AgentSlot& slot : fleet_.slots) {
-    machines_.push_back({.directory = options_.directory / fmt::format("m{}", machines_.size()),
-                         .due = Time::clock::now() + slot.place / kLoginsPerSecond * 1s});
-  }
+  for (std::size_t slot = 0; slot < fleet_.slots.size(); ++slot)
+    machines_.push_back({.directory = options_.directory / fmt::format("m{}", slot)});
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {
       job = let_agents_exit();

@@ -83,7 +83,7 @@ std::vector<Host> slurm_hosts() {
 }
 
 // A step for each agent, so that the loss of a node ends no step but its own.
-std::vector<std::string> relay_over_slurm(const Host& host) {
+std::vector<std::string> polder_over_slurm(const Host& host, std::string_view subcommand) {
   // These are meant for the user's own steps. They would send the relay's messages to a file, label
   // them or echo them through a terminal, or keep the agent from the whole node and its GPUs.
   std::vector<std::string> command = words_of(
@@ -97,7 +97,8 @@ std::vector<std::string> relay_over_slurm(const Host& host) {
                  {"srun", "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap", "--whole",
                   "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=polder"});
   if (host.gpus) command.push_back(fmt::format("--gpus={}", *host.gpus));
-  command.insert(command.end(), {"--nodelist=" + host.name, own_program(), "relay"});
+  command.insert(command.end(),
+                 {"--nodelist=" + host.name, own_program(), std::string(subcommand)});
   return command;
 }
 

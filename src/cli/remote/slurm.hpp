@@ -8,7 +8,7 @@ namespace polder::remote {
 // The nodes of the allocation that this process is in.
 std::vector<Host> slurm_hosts();
 
-std::vector<std::string> relay_over_slurm(const Host& host);
+std::vector<std::string> polder_over_slurm(const Host& host, std::string_view subcommand);
 
 // For a relay.
 bool is_in_a_step();

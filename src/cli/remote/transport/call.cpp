@@ -1,50 +1,32 @@
 #include "cli/remote/transport/call.hpp"
 
-#include <fmt/core.h>
-#include <sys/wait.h>
-
-#include <csignal>
-#include <filesystem>
-
-#include "cli/launch/detach.hpp"
-#include "os/process/process.hpp"
-#include "os/process/spawn.hpp"
+#include "cli/remote/transport/trunk.hpp"
 
 namespace polder::remote {
 
-Call::Call(const std::vector<std::string>& command) {
-  auto [their_input, output] = make_pipe();
-  auto [input, their_output] = make_pipe();
-  auto [errors, their_errors] = make_pipe();
-  // In our group, it dies with us if the launcher has to kill that.
-  pid_ = detach(command, {their_input.get(), their_output.get(), their_errors.get()}, ::getpgrp());
-  wire.emplace(input.get(), output.get());
-  complaints.emplace(errors.get(), -1);
-  ends_ = {std::move(input), std::move(output), std::move(errors)};
+using namespace std::chrono_literals;
+
+Call::Call(const Route& route)
+    : ends_(route.trunk.empty() ? login_.emplace(route.relay).take_ends()
+                                : ends_of(join_trunk(route.trunk, route.hub))) {
+  if (!login_) wire_.send(route.relay);
 }
 
-Call::~Call() {
-  ends_ = {};
-  ::kill(pid_, SIGKILL);
-  ::waitpid(pid_, nullptr, 0);
-}
-
-void Call::spare_the_agent() const {
-  const auto runs_srun = [](pid_t pid) {
-    std::error_code gone;
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename() ==
-           "srun";
-  };
-  if (!runs_srun(pid_)) return;
-  for (const pid_t child : children_of(pid_)) {
-    if (runs_srun(child)) ::kill(child, SIGKILL);
+Wire::Arrivals Call::receive(Duration patience) {
+  constexpr Duration kLastWordsTime = 50ms;
+  Wire::Arrivals arrivals = wire_.receive(patience);
+  if (login_) {
+    if (!arrivals.messages.empty() && !std::exchange(is_answered_, true)) login_->spare_the_step();
+    arrivals.other_lines = errors_.receive(wire_.is_closed() ? kLastWordsTime : 0ms).other_lines;
   }
+  if (!arrivals.other_lines.empty()) complaint_ = arrivals.other_lines.back();
+  return arrivals;
 }
 
 void Call::await_end(Duration patience) {
   for (const Time deadline = Time::clock::now() + patience;
-       !wire->is_closed() && Time::clock::now() < deadline;)
-    wire->receive(patience / 10);
+       !wire_.is_closed() && Time::clock::now() < deadline;)
+    wire_.receive(patience / 10);
 }
 
 }  // namespace polder::remote

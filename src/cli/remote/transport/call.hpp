@@ -1,33 +1,35 @@
-// One ssh or srun, with its standard streams.
+// One connection to a relay.
 #pragma once
 
-#include <array>
 #include <optional>
 
+#include "cli/remote/transport/routes.hpp"
 #include "cli/remote/transport/wire.hpp"
-#include "os/descriptor.hpp"
 
 namespace polder::remote {
 
-inline constexpr unsigned kCallsToStart = 3;  // a busy sshd drops some
-
 class Call {
  public:
-  explicit Call(const std::vector<std::string>& command);
-  ~Call();
+  explicit Call(const Route& route);
 
-  // An srun has a child that kills the step, and so the agent, if that srun dies.
-  void spare_the_agent() const;
+  Wire& wire() { return wire_; }
+
+  // As Wire::receive.
+  Wire::Arrivals receive(Duration patience);
+
+  // The last line from what runs the relay.
+  const std::string& complaint() const { return complaint_; }
 
   // Gives the last request time to arrive, and the relay time to end.
   void await_end(Duration patience);
 
-  std::optional<Wire> wire;
-  std::optional<Wire> complaints;
-
  private:
-  pid_t pid_ = 0;
-  std::array<Descriptor, 3> ends_;
+  std::optional<Login> login_;
+  Ends ends_;
+  Wire wire_{ends_.input.get(), ends_.output.get()};
+  Wire errors_{ends_.errors.get(), -1};
+  std::string complaint_;
+  bool is_answered_ = false;
 };
 
 }  // namespace polder::remote

@@ -8,11 +8,19 @@
 
 namespace polder::remote {
 
+struct Founder {
+  std::string host;
+  std::string ip;  // as the launching machine knows it, for a host that does not know the name
+  std::uint16_t port = 0;
+  POLDER_FIELDS(host, ip, port)
+};
+
 // To the relay, first. It travels on standard input, so no shell sees the arguments, and no list
 // of processes shows the key.
 struct Order {
   std::string name;
   std::vector<std::string> flags;  // of its `polder run`, but for those that name files there
+  std::vector<Founder> founders;   // none for a job of one agent
   std::vector<std::string> program;
   std::map<std::string, std::string> environment;
   std::string working_directory;
@@ -41,10 +49,10 @@ struct Order {
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, host, launched_job, launched_run,
-                new_job, job, discarded, command, former_owner, resume_from, circumstances,
-                only_surveys, disk, offsets)
+  POLDER_FIELDS(name, flags, founders, program, environment, working_directory, scratch, owner,
+                saved_file, key, run, workers_on_host, collect, marker, host, launched_job,
+                launched_run, new_job, job, discarded, command, former_owner, resume_from,
+                circumstances, only_surveys, disk, offsets)
 };
 
 }  // namespace polder::remote

@@ -1,6 +1,7 @@
 #include "cli/remote/transport/relay.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -16,10 +17,13 @@
 #include "cli/remote/results/relay_results.hpp"
 #include "cli/remote/slurm.hpp"
 #include "cli/remote/transport/messages.hpp"
+#include "cli/remote/transport/report_pacer.hpp"
+#include "cli/remote/transport/sole_relay.hpp"
 #include "cli/remote/transport/wire.hpp"
 #include "cli/status/job_status.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+#include "os/net/address.hpp"
 #include "os/process/process.hpp"
 
 namespace polder::remote {
@@ -33,6 +37,14 @@ constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
 constexpr Duration kOrphanSilence = 3s;  // a stand-in speaks every second
 constexpr Duration kSlurmGap = 10s;
+
+// A host's own idea of a name comes first, as it may lead to a faster network than the launcher's.
+std::string join_flag(const std::vector<Founder>& founders) {
+  std::vector<std::string> addresses;
+  for (const auto& [host, ip, port] : founders)
+    addresses.push_back(format_address({local_ip_towards(host) ? host : ip, port}));
+  return fmt::format("--join={}", fmt::join(addresses, ","));
+}
 
 class Relay {
  public:
@@ -51,7 +63,7 @@ class Relay {
   void take(const Farewell&) { is_dismissed_ = true; }
   void kill_if_due() const;
   void show_life(Duration patience);
-  void pass_on_report();
+  void pass_on_report(Time now);
   bool is_unheard() const { return Time::clock::now() > heard_.load() + kOrphanSilence; }
   void outlive_agent();
   bool has_seen_the_job_end() const;
@@ -64,7 +76,8 @@ class Relay {
   pid_t agent_ = 0;  // zero once it has ended
   RelayLines lines_{wire_, order_};
   RelayResults results_{wire_, order_};
-  std::string report_;
+  ReportPacer pacer_;
+  std::string report_;        // the last that was passed on
   bool has_started_ = false;  // the agent's run
   bool is_dismissed_ = false;
   std::atomic<Time> heard_ = Time::clock::now();
@@ -97,6 +110,7 @@ void Relay::start_agent() {
                                    "--key=" + (disk_ / kKeyFile).string()};
   if (order_.workers_on_host > usable_cores()) command.emplace_back("--crowded");
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
+  if (!order_.founders.empty()) command.push_back(join_flag(order_.founders));
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
   wire_.send(News(Placed{disk_, results_.greeting()}));
@@ -152,16 +166,18 @@ void Relay::show_life(Duration patience) {
   heed_requests(patience);
 }
 
-void Relay::pass_on_report() {
-  report_due_ = Time::clock::now() + kReportGap;
+void Relay::pass_on_report(Time now) {
+  report_due_ = now + kReportGap;
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
+  const std::optional<AgentReport> whole = parse_report(report);
+  const auto picked = whole ? pacer_.pick(*whole, now) : std::nullopt;
+  if (!picked) return;
   report_ = std::move(report);
-  const auto parsed = !has_started_ ? parse_report(report_) : std::nullopt;
-  const std::optional<JobId> job = parsed ? parsed->status.job : std::nullopt;
-  if (job && !std::exchange(has_started_, true)) note_start_on(disk_, order_);
-  wire_.send(News(Report{report_}));
-  if (const auto found = parsed ? job_in(*parsed) : std::nullopt) results_.take(*found);
+  const bool had_started = has_started_;
+  if (picked->status.job && !std::exchange(has_started_, true)) note_start_on(disk_, order_);
+  wire_.send(News(Report{format_report(*picked)}));
+  if (const auto found = had_started ? std::nullopt : job_in(*picked)) results_.take(*found);
 }
 
 // Slurm kills what is left of a step whose task has ended, and an agent needs no connection.
@@ -192,18 +208,20 @@ void Relay::release_allocation(const std::stop_token& stop) const {
 void Relay::take_leave() {
   if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
   lines_.pass_on_the_rest([this] { show_life(kReportGap); });
-  pass_on_report();
+  pacer_ = {};
+  pass_on_report(Time::clock::now());
   wire_.send(News(
       Ended{.left_behind = results_.take_leave(std::bind_front(&Relay::heed_requests, this))}));
 }
 
 void Relay::run() {
   if (order_.only_surveys) return wire_.send(survey_scratch(order_.scratch));
+  become_sole_relay(order_);
   order_.disk.empty() ? start_agent() : find_agent();
   results_.start(disk_);
   while (agent_is_alive() && !wire_.is_closed()) {
     const bool is_busy = lines_.pass_on();
-    if (Time::clock::now() >= report_due_) pass_on_report();
+    if (const Time now = Time::clock::now(); now >= report_due_) pass_on_report(now);
     const Duration patience = std::min(results_.pass_on(), kLookGap);
     heed_requests(is_busy ? 0ms : patience);
   }

@@ -56,7 +56,7 @@ class StandIn {
   StandInExit run();
 
  private:
-  void call();
+  void call(const Route& route);
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
   void report_delivery(Wire& wire);
   bool gives_up() const;
@@ -161,9 +161,9 @@ bool StandIn::gives_up() const {
          (silence > kOrphanSilence && !DirectoryLock::is_held(job_));
 }
 
-void StandIn::call() {
-  Call call(assignment_.command);
-  Wire& wire = *call.wire;
+void StandIn::call(const Route& route) {
+  Call call(route);
+  Wire& wire = call.wire();
   wire.send(assignment_.order);
   results_.begin_call();
   const Time began = Time::clock::now();
@@ -181,17 +181,13 @@ void StandIn::call() {
     }
     const bool is_writing =
         delivery_.handled != assignment_.order.offsets || results_.owes_receipts();
-    const Wire::Arrivals arrivals = wire.receive(is_writing ? kWritingLookGap : kLookGap);
+    const Wire::Arrivals arrivals = call.receive(is_writing ? kWritingLookGap : kLookGap);
     if (arrivals.has_bytes && heard_ > began) heard_ = Time::clock::now();
-    if (!arrivals.messages.empty() && heard_ <= began) call.spare_the_agent();
     for (const std::string& message : arrivals.messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
       heard_ = Time::clock::now();
     }
-    for (std::string& line :
-         call.complaints->receive(wire.is_closed() ? kLookGap : 0ms).other_lines) {
-      if (!has_ended_) complaint_ = std::move(line);
-    }
+    if (!has_ended_ && !call.complaint().empty()) complaint_ = call.complaint();
   }
   if (!has_ended_) return;
   wire.send(Request(Farewell{}));
@@ -200,11 +196,14 @@ void StandIn::call() {
 
 StandInExit StandIn::run() {
   Duration gap = kFirstCallGap;
-  for (unsigned calls = 1;; ++calls) {
+  for (Routes routes(assignment_.routes);;) {
     const Time began = Time::clock::now();
-    call();
-    if (has_ended_ || gives_up() || (assignment_.order.disk.empty() && calls == kCallsToStart))
+    call(routes.next());
+    routes.end_call(heard_ > began);
+    if (has_ended_ || gives_up() ||
+        (assignment_.order.disk.empty() && routes.rounds() == Routes::kRoundsToStart))
       break;
+    if (!routes.is_between_rounds()) continue;
     gap = heard_ > began ? kFirstCallGap : std::min(2 * gap, kLongestCallGap);
     for (const Time due = Time::clock::now() + gap; Time::clock::now() < due && !signals().kill;) {
       std::this_thread::sleep_for(kLookGap);

@@ -4,15 +4,16 @@
 #pragma once
 
 #include "cli/remote/transport/messages.hpp"
+#include "cli/remote/transport/routes.hpp"
 
 namespace polder::remote {
 
 struct Assignment {
   std::string host;
-  std::vector<std::string> command;  // runs `polder relay` there
+  std::vector<Route> routes;
   Order order;
   std::string archive_folder;  // as the launcher sees it. Empty for none
-  POLDER_FIELDS(host, command, order, archive_folder)
+  POLDER_FIELDS(host, routes, order, archive_folder)
 };
 
 // A stand-in's exit status.

@@ -1,9 +1,7 @@
 #include "cli/remote/transport/wire.hpp"
 
 #include <poll.h>
-#include <unistd.h>
 
-#include <array>
 #include <cereal/external/base64.hpp>
 
 #include "os/files/line_sink.hpp"
@@ -21,27 +19,25 @@ void Wire::send_bytes(std::string_view bytes) const {
 }
 
 Wire::Arrivals Wire::receive(Duration patience) {
-  pollfd readable{.fd = input_, .events = POLLIN};
+  pollfd readable{.fd = input_.descriptor(), .events = POLLIN};
   if (::poll(&readable, 1, static_cast<int>(patience / std::chrono::milliseconds(1))) <= 0)
     return {};
-  std::array<char, 65536> buffer{};
-  const ssize_t size = ::read(input_, buffer.data(), buffer.size());
-  is_closed_ = size <= 0;
-  unread_.append(buffer.data(), std::max<ssize_t>(size, 0));
-
-  Arrivals arrivals{.has_bytes = size > 0};
-  std::string_view rest = unread_;
-  for (std::size_t end = 0; (end = rest.find('\n')) != rest.npos; rest.remove_prefix(end + 1)) {
-    const std::string_view line = rest.substr(0, end);
-    if (const std::size_t mark = line.find(kMark); mark != line.npos) {
-      const std::string text(line.substr(mark + kMark.size()));
-      arrivals.messages.push_back(cereal::base64::decode(text));
+  Arrivals arrivals;
+  for (const std::string& line : input_.read()) {
+    if (is_message(line)) {
+      arrivals.messages.push_back(message_in(line));
     } else {
-      arrivals.other_lines.emplace_back(line.substr(0, line.find('\r')));
+      arrivals.other_lines.push_back(line.substr(0, line.find('\r')));
     }
   }
-  unread_.erase(0, unread_.size() - rest.size());
+  arrivals.has_bytes = !is_closed();
   return arrivals;
+}
+
+bool Wire::is_message(std::string_view line) { return line.find(kMark) != line.npos; }
+
+std::string Wire::message_in(std::string_view line) {
+  return cereal::base64::decode(std::string(line.substr(line.find(kMark) + kMark.size())));
 }
 
 }  // namespace polder::remote

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/remote/transport/line_reader.hpp"
 #include "model/codec.hpp"
 #include "model/ids.hpp"
 
@@ -26,15 +27,16 @@ class Wire {
   // Waits at most this long for something to arrive.
   Arrivals receive(Duration patience);
 
-  bool is_closed() const { return is_closed_; }
+  bool is_closed() const { return input_.is_closed(); }
+
+  static bool is_message(std::string_view line);
+  static std::string message_in(std::string_view line);
 
  private:
   void send_bytes(std::string_view bytes) const;
 
-  int input_;
+  LineReader input_;
   int output_;
-  std::string unread_;
-  bool is_closed_ = false;
 };
 
 }  // namespace polder::remote

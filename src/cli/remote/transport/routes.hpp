@@ -1,0 +1,44 @@
+// The ways to one host's relay: through the hubs of its block, or by a login of its own.
+#pragma once
+
+#include <algorithm>
+
+#include "cli/remote/transport/login.hpp"
+#include "model/codec.hpp"
+
+namespace polder::remote {
+
+struct Route {
+  Words relay;  // starts the relay, from the hub if there is one. Empty if that is the same host
+  std::string trunk;  // names the login to the hub, which all its callers share. Empty for no hub
+  Words hub;          // starts the hub
+  POLDER_FIELDS(relay, trunk, hub)
+};
+
+// A round tries the routes in turn, until the host is heard. The last needs no other host.
+class Routes {
+ public:
+  static constexpr unsigned kRoundsToStart = 3;  // a busy sshd drops some logins
+
+  explicit Routes(std::vector<Route> routes) : routes_(std::move(routes)) {}
+
+  const Route& next() const { return routes_.at(place_); }
+  bool is_between_rounds() const { return place_ == 0; }
+  unsigned rounds() const { return rounds_; }
+
+  // A hub whose call has broken off may be dead, so the others come first.
+  void end_call(bool was_heard) {
+    const auto used = routes_.begin() + place_;
+    const bool is_last = used + 1 == routes_.end();
+    if (was_heard && !is_last) std::rotate(routes_.begin(), used + 1, routes_.end() - 1);
+    place_ = was_heard || is_last ? 0 : place_ + 1;
+    rounds_ += is_between_rounds();
+  }
+
+ private:
+  std::vector<Route> routes_;
+  unsigned place_ = 0;
+  unsigned rounds_ = 0;
+};
+
+}  // namespace polder::remote

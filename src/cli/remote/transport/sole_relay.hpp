@@ -1,0 +1,11 @@
+// An agent has one relay at a time. One whose hub was lost would not see its connection end.
+#pragma once
+
+#include "cli/remote/transport/order.hpp"
+
+namespace polder::remote {
+
+// Closes the connection of the agent's earlier relay, and lets a later one close this one's.
+void become_sole_relay(const Order& order);
+
+}  // namespace polder::remote

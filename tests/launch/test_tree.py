@@ -1,0 +1,88 @@
+"""A launch through hubs, with real sshd and real Slurm."""
+
+import os
+import re
+import shutil
+
+import pytest
+
+from lab import HEAD, Ssh, start_slurm
+
+
+def logged_in_from(lab, host):
+    """The last part of the address at the far end of each of its logins. Host a has 2."""
+    listing = lab.run(host, "ss", "-Htn", "state", "established", "dport = 22")
+    return sorted(map(int, re.findall(r"(\d+):22\b", listing)))
+
+
+def shows_all(count):
+    def is_so(status):
+        awake = [machine for machine in status["machines"] if not machine["paused"]]
+        is_protected = all(pod["protected"] for pod in status["pods"])
+        return status["state"] == "running" and is_protected and len(awake) == count
+
+    return is_so
+
+
+@pytest.fixture
+def launch(lab, start_job, ticker):
+    def start(options, ssh):
+        (lab.work / "hosts").write_text("\n".join(lab.names))
+        words = [*options.split(), "--collect", "results", "--hosts", "hosts", "--ssh", ssh]
+        return start_job(words, *ticker.command, directory=lab.work / "job", prefix=lab.on(HEAD))
+
+    return start
+
+
+def check_finish(lab, job, ticker, ranks):
+    assert ticker.finish(job) == ticker.LINES
+    assert len(os.listdir(lab.work / "results/ranks")) == ranks
+
+
+@pytest.mark.parametrize("host_letters", ["abcdefgh"])
+def test_the_next_host_of_a_block_takes_over_from_a_lost_hub(lab, launch, ticker):
+    job = launch("--shape 7 --spares 1 --logins 2", Ssh(lab).command)
+    job.wait_for(shows_all(8))
+    logins = [logged_in_from(lab, host) for host in (HEAD, "a", "e")]
+    assert logins == [[2, 6], [3, 4, 5], [7, 8, 9]]
+
+    lab.power_off("e")
+    job.wait_for(lambda _: logged_in_from(lab, "f") == [8, 9], "the next hub")
+    job.wait_for(shows_all(7))
+    check_finish(lab, job, ticker, 7)
+
+
+def test_hosts_that_cannot_log_in_to_each_other_are_called_directly(lab, launch, ticker):
+    Ssh(lab)
+    only_here = shutil.copy(lab.folder / "ssh_config", lab.work)
+    job = launch("--shape 4 --logins 1", f"ssh -F {only_here}")
+    job.wait_for(shows_all(4))
+    assert logged_in_from(lab, HEAD) == [2, 3, 4, 5]
+    check_finish(lab, job, ticker, 4)
+
+
+@pytest.mark.parametrize("host_letters", ["abc"])
+def test_a_hosts_agents_share_one_login_and_need_not_know_the_hosts_names(lab, launch, ticker):
+    ssh = Ssh(lab)
+    for host in lab.names:
+        (lab.folder / f"{host}.hosts").write_text("127.0.0.1 localhost\n")
+        lab.run(host, "ip", "route", "delete", "default")  # so that no name server is waited for
+    job = launch("--shape 2x3", ssh.command)
+    job.wait_for(shows_all(6))
+    assert logged_in_from(lab, HEAD) == [2, 3, 4]
+    check_finish(lab, job, ticker, 6)
+
+
+@pytest.mark.parametrize("host_letters", ["abcdef"])
+def test_slurms_steps_outlive_the_node_of_their_hub(lab, start_job, ticker):
+    slurm, salloc = start_slurm(lab), [*lab.on(HEAD), "salloc", "--nodes=6", "--no-kill"]
+    options = "--shape 5 --spares 1 --logins 2 --collect results"
+    job = start_job(options, *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc)
+    before = {each["host"]: each["pid"] for each in job.wait_for(shows_all(6))["machines"]}
+    assert "--nodelist=f" in lab.run("d", "ps", "-eww", "-o", "args")
+
+    lab.power_off("d")
+    job.wait_for(lambda _: "--nodelist=f" in lab.run("e", "ps", "-eww", "-o", "args"), "a hub")
+    after = {each["host"]: each["pid"] for each in job.wait_for(shows_all(5))["machines"]}
+    assert after.items() < before.items()
+    check_finish(lab, job, ticker, 5)

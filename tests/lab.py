@@ -5,6 +5,7 @@ head node, where jobs are launched, sees the same `lab.work` as the test. Nothin
 """
 
 import contextlib
+import ipaddress
 import os
 import shutil
 import signal
@@ -14,6 +15,7 @@ from pathlib import Path
 from local_cluster import wait_until
 
 HEAD = "head"
+NETWORK = ipaddress.ip_network("10.91.0.0/16")
 
 
 class Lab:
@@ -22,7 +24,7 @@ class Lab:
         self.names = list(names)
         self.work = folder / "work"
         self.shared = folder / "shared"
-        self._addresses = {name: f"10.91.0.{n}" for n, name in enumerate([HEAD, *names], 1)}
+        self._addresses = {name: NETWORK[n] for n, name in enumerate([HEAD, *names], 1)}
         self._holders = {}  # by host: unshare, and the first process of the host
         self._daemons = []
         self._cables = 0
@@ -73,16 +75,21 @@ class Lab:
             "mount -t tmpfs none /run; mkdir /run/sshd",
             "ip link add docker0 up type bridge; ip address add 172.17.0.1/16 dev docker0",
         )
+        if host != HEAD:
+            self.disk(host).mkdir(parents=True, exist_ok=True)
+            self._script(host, f"mount --bind {self.disk(host)} {self.work}")
+        self._plug_in(host, first)
+
+    def _plug_in(self, host, first):
         if host == HEAD:
             self._script(host, "ip link add eth0 up type bridge")
         else:
-            self.disk(host).mkdir(parents=True, exist_ok=True)
             self._cables += 1
             cable = f"cable{self._cables}"
             self._script(
                 HEAD, f"ip link add {cable} up master eth0 type veth peer eth0 netns {first}"
             )
-            self._script(host, f"mount --bind {self.disk(host)} {self.work}; ip link set eth0 up")
+            self._script(host, "ip link set eth0 up")
         self._script(
             host,
             f"ip link set eth0 address 02:00:00:00:00:{list(self._addresses).index(host):02x}",
@@ -121,9 +128,29 @@ class Lab:
         wait_until(lambda: self.run(host, "ss", "-Hltn", f"sport = {port}"), f"{host}:{port}", 60)
 
 
+class RoutedLab(Lab):
+    """For more hosts than the kernel learns neighbours. The head routes, and none is learned."""
+
+    def _plug_in(self, host, first):
+        address, head, mac = self._addresses[host], self._addresses[HEAD], "02:00:00:00:00:01"
+        if host == HEAD:
+            self._script(host, f"ip address add {head} dev lo; sysctl net.ipv4.ip_forward=1")
+            return
+        cable = f"cable{first}"
+        ends = f"{cable} address {mac} type veth peer eth0 address {mac} netns {first}"
+        self._script(HEAD, f"ip link add {ends}")
+        for end, link, far in (HEAD, cable, address), (host, "eth0", head):
+            self._script(
+                end,
+                f"ip link set {link} up; ip route add {far} dev {link}",
+                f"ip neighbour add {far} lladdr {mac} dev {link}",
+            )
+        self._script(host, f"ip address add {address} dev eth0; ip route add default via {head}")
+
+
 @contextlib.contextmanager
-def open_lab(folder, names):
-    with contextlib.closing(Lab(folder, names)) as lab:
+def open_lab(folder, names, kind=Lab):
+    with contextlib.closing(kind(folder, names)) as lab:
         for host in [HEAD, *names]:
             lab.power_on(host)
         yield lab

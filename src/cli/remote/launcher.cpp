@@ -31,6 +31,7 @@ constexpr Duration kKillTime = 3s;  // for a kill to reach every host
 constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
+constexpr int kRestPerLook = 4;  // times as long as it took to read all machines' reports
 constexpr std::size_t kHints = 8;
 constexpr unsigned kMaxSuccessions = 20;  // of one machine's stand-ins, which may die as they start
 
@@ -80,6 +81,7 @@ class RemoteRun {
   std::optional<remote::LauncherResults> results_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
+  Duration look_time_{};
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
@@ -90,10 +92,12 @@ class RemoteRun {
 };
 
 JobStatus RemoteRun::look(Duration patience) {
-  for (const auto& [pid, end] : processes_.wait(patience)) {
+  for (const auto& [pid, end] : processes_.wait(std::max(patience, kRestPerLook * look_time_))) {
     on_end(*std::ranges::find(machines_, pid, &RemoteMachine::stand_in), end);
   }
+  const Time began = Time::clock::now();
   JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
+  look_time_ = Time::clock::now() - began;
   const auto is_at_work = [&](const MachineStatus& machine) {
     return is_awake(machine) && (job.state == JobState::kStarting || machine.report.status.pod);
   };

@@ -50,6 +50,8 @@ PodStatus merge_pod(const std::vector<MachineStatus>& machines, Pod pod) {
 bool is_live(const MachineStatus& machine, const JobStatus& job) {
   if (!machine.present) return false;
   const AgentReport& report = machine.report;
+  const std::size_t own_pod = index(report.status.pod.value_or(Pod{}));  // saves a search
+  if (own_pod < job.pods.size() && holds(job.pods[own_pod].view, report.member.id)) return true;
   if (is_seated(job, report.member.id)) return true;
   if (report.status.pod) return false;  // evicted, and it does not know yet
   return !machine.paused || std::chrono::system_clock::now() - report.written < kSpareSilence;

@@ -35,6 +35,11 @@ std::optional<Options> parse_options(int argc, char** argv) {
                  "An earlier run's forcing_used.csv, to get its bits again")
       ->type_name("FILE")
       ->needs(scenario);
+  // It saves about 7 bytes of disk a cell, but leaves no state for a hot start. It is for trials on
+  // machines whose disks cannot hold the rasters: see journal/flood-loading.md.
+  app.add_flag("--no-rasters", options.no_rasters,
+               "Of the results, write only the tables and the map")
+      ->needs(scenario);
   auto* synthetic = app.add_option("--synthetic", options.synthetic, "A made-up terrain instead")
                         ->check(CLI::IsMember({"wet", "basin"}));
   auto* cells = app.add_option("--cells", options.cells, "Its side, in cells")
@@ -75,6 +80,7 @@ Scenario set_up(const Options& options) {
     for (const auto& input : {scenario.initial_state, options.repeat}) {
       if (lies_in(input, options.out)) refuse_to_replace(input);
     }
+    scenario.wants_rasters = !options.no_rasters;
     return scenario;
   }
   return Scenario::unplaced(

@@ -14,8 +14,8 @@ def make(folder, *options):
     return {path.name: path.read_bytes() for path in folder.rglob("*.*")}
 
 
-def forecast(folder):
-    command = [program("polder-flood"), folder / "scenario.toml", "--out", folder / "out"]
+def forecast(folder, *more):
+    command = [program("polder-flood"), folder / "scenario.toml", "--out", folder / "out", *more]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
 
@@ -37,6 +37,17 @@ def test_it_has_every_kind_of_forcing_and_fine_rain_changes_nothing(tmp_path):
     assert len({row["gauge"] for row in read_table(tmp_path / "coarse/out/gauges.csv")}) == 100
     heights = read_raster(tmp_path / "coarse/terrain.vrt")
     assert list(np.unique(heights)[:2]) == [NODATA, -500]
+
+
+def test_a_forecast_may_leave_out_its_rasters(tmp_path):
+    def results():
+        return {path.name: path.is_file() and path.read_bytes() for path in tmp_path.glob("out/*")}
+
+    make(tmp_path, "--cells", 300, "--duration", 6, "--frames", 0)
+    forecast(tmp_path)
+    rest = {name: data for name, data in results().items() if name.endswith((".csv", ".png"))}
+    forecast(tmp_path, "--no-rasters")
+    assert results() == rest and len(rest) == 4
 
 
 def test_a_large_terrain_repeats_with_no_seam(tmp_path):

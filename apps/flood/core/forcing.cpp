@@ -66,7 +66,7 @@ Forcing::Forcing(const Problem& problem)
     : problem_(problem), rainfall_(problem), outflows_(problem) {
   for (const Inflow& inflow : problem.inflows) {
     supplies_.push_back(
-        {RunningTotal(inflow.discharge), area_of(inflow, problem),
+        {RunningTotal(inflow.discharge), std::nullopt,
          std::accumulate(inflow.cells.begin(), inflow.cells.end(), Window(), std::bit_or())});
   }
   std::size_t first_point = 0;
@@ -87,8 +87,13 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
             .step = {tick.length, problem_.cell_size, problem_.dry_depth},
             .showers = rainfall_.showers(tick, cells),
             .drains = outflows_.drains_in(cells)};
-  for (const Supply& supply : supplies_)
-    dose.inflows.push_back(grains_of(supply.volume, supply.area, tick));
+  dose.inflows.resize(supplies_.size());
+  for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
+    Supply& supply = supplies_[inflow];
+    if ((supply.bounds & cells).empty()) continue;
+    if (!supply.area) supply.area = area_of(problem_.inflows[inflow], problem_);
+    dose.inflows[inflow] = grains_of(supply.volume, *supply.area, tick);
+  }
   for (const Level& level : problem_.levels) {
     for (const LevelPoint& point : level.points) {
       dose.levels.push_back(static_cast<float>(point.level.at(tick.end())));

@@ -50,7 +50,7 @@ class Forcing {
  private:
   struct Supply {
     RunningTotal volume;
-    double area;  // that it is spread over
+    std::optional<double> area;  // that it is spread over, once it has been near
     Window bounds;
   };
 

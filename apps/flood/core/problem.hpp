@@ -48,8 +48,12 @@ inline Window cells_on(Edge edge, const Window& grid) {
 
 // Water that enters evenly over some cells.
 struct Inflow {
-  std::vector<Window> cells;  // inside the grid, disjoint, not empty, and free of walls
+  std::vector<Window> cells;  // inside the grid, disjoint and not empty
   Series discharge;           // m3/s in all, not negative
+
+  // Set if there may be walls among them, which get none. It reads the terrain there, so only a
+  // worker that is near should ask.
+  std::function<std::size_t()> count_ground;
 };
 
 struct LevelPoint {
@@ -244,6 +248,7 @@ struct Problem {
 inline double area_of(const Inflow& inflow, const Problem& problem) {
   std::size_t cells = 0;
   for (const Window& window : inflow.cells) cells += window.size();
+  if (inflow.count_ground) cells = inflow.count_ground();
   return static_cast<double>(cells) * problem.cell_size * problem.cell_size;
 }
 

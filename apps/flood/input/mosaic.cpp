@@ -43,11 +43,10 @@ bool is_plain_source(const CPLXMLNode& source) {
                            is_complex ? "NODATA" : ""});
 }
 
-bool is_plain_band(const CPLXMLNode* band) {
-  return band != nullptr &&
-         has_only(*band, {"dataType", "band", "blockXSize", "blockYSize", "Description", "Metadata",
-                          "Histograms", "NoDataValue", "ColorInterp", "UnitType", "Scale", "Offset",
-                          "SimpleSource", "ComplexSource"});
+bool is_plain_band(const CPLXMLNode& band) {
+  return has_only(band, {"dataType", "band", "blockXSize", "blockYSize", "Description", "Metadata",
+                         "Histograms", "NoDataValue", "ColorInterp", "UnitType", "Scale", "Offset",
+                         "SimpleSource", "ComplexSource"});
 }
 
 }  // namespace
@@ -58,12 +57,13 @@ Mosaic::Mosaic(GDALDataset& dataset)
   char** description = dataset.GetMetadata("xml:VRT");
   if (description == nullptr) return;
   const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
-  is_plain_ = is_plain_band(CPLGetXMLNode(root.get(), "VRTRasterBand"));
-  const CPLStringList sources(dataset.GetRasterBand(1)->GetMetadata("vrt_sources"), FALSE);
-  for (int index = 0; index < sources.size(); ++index) {
-    const CPLXMLTreeCloser source(CPLParseXMLString(CPLParseNameValue(sources[index], nullptr)));
+  const CPLXMLNode& band = *CPLGetXMLNode(root.get(), "VRTRasterBand");
+  is_plain_ = is_plain_band(band);
+  for (const CPLXMLNode* source = band.psChild; source != nullptr; source = source->psNext) {
+    if (source->eType != CXT_Element || !std::string_view(source->pszValue).ends_with("Source"))
+      continue;
     const auto text = [&](const char* key, const char* otherwise = "") {
-      return std::string(CPLGetXMLValue(source.get(), key, otherwise));
+      return std::string(CPLGetXMLValue(source, key, otherwise));
     };
     const auto rectangle = [&](const std::string& name) {
       const auto number = [&](const char* key, const char* otherwise) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <complex>
+#include <future>
 #include <numbers>
 #include <set>
 
@@ -49,6 +50,16 @@ Window centres_in(const Box& box, const Terrain& terrain) {
           to_index(std::ceil(map.column(box.east) - 0.5), grid.right)};
 }
 
+Window cells_in_box(const Section& section, const Terrain& terrain) {
+  const std::vector<double> corners = section.numbers("box");
+  if (corners.size() != 4) refuse(section.place("box"), "box must be [x0, y0, x1, y1]");
+  const auto [west, east] = std::minmax(corners[0], corners[2]);
+  const auto [south, north] = std::minmax(corners[1], corners[3]);
+  const Window cells = centres_in({west, south, east, north}, terrain);
+  return cells.empty() ? cell_under((west + east) / 2, (south + north) / 2, section, terrain)
+                       : cells;
+}
+
 // One window for each row.
 std::vector<Window> circle_cells(const Section& section, const Terrain& terrain) {
   const double x = section.number("x");
@@ -65,22 +76,6 @@ std::vector<Window> circle_cells(const Section& section, const Terrain& terrain)
   }
   if (rows.empty()) rows.push_back(cell_under(x, y, section, terrain));
   return rows;
-}
-
-void append_ground(const Window& row, const Terrain& terrain, std::vector<Window>& cells) {
-  const std::vector<bool> ground = terrain.ground(row);
-  for (auto end = ground.begin();;) {
-    const auto start = std::find(end, ground.end(), true);
-    if (start == ground.end()) return;
-    end = std::find(start, ground.end(), false);
-    const Window run{row.top, row.left + (start - ground.begin()), row.bottom,
-                     row.left + (end - ground.begin())};
-    if (!cells.empty() && cells.back() == Window{cells.back().top, run.left, run.top, run.right}) {
-      cells.back().bottom = run.bottom;
-    } else {
-      cells.push_back(run);
-    }
-  }
 }
 
 // Looks in pieces, so that the usual answer costs one small read.
@@ -158,46 +153,46 @@ Window point_cell(const Section& section, const Terrain& terrain) {
   return cell_under(section.number("x"), section.number("y"), section, terrain);
 }
 
-// Each is looked at by the worker that holds it, so that no other needs that part of the terrain.
-Requirement gauges_on_ground(const std::vector<Gauge>& gauges,
-                             const std::vector<std::string>& places, const Terrain& terrain) {
-  const auto first_on_wall = [gauges, terrain](const Window& cells) {
-    for (std::size_t number = 0; number < gauges.size(); ++number) {
-      const auto& [name, row, column] = gauges[number];
-      if (cells.contains(row, column) && !has_ground({row, column, row + 1, column + 1}, terrain))
-        return Finding{static_cast<double>(number)};
-    }
-    return Finding();
-  };
-  const auto check = [places](std::span<const Finding> first) {
-    if (first[0].exists()) refuse_wall(places[static_cast<std::size_t>(first[0].value)]);
-  };
-  return {{first_on_wall}, check};
-}
-
 Window box_cells(const Section& section, const Terrain& terrain) {
-  const std::vector<double> corners = section.numbers("box");
-  if (corners.size() != 4) refuse(section.place("box"), "box must be [x0, y0, x1, y1]");
-  const auto [west, east] = std::minmax(corners[0], corners[2]);
-  const auto [south, north] = std::minmax(corners[1], corners[3]);
-  Window cells = centres_in({west, south, east, north}, terrain);
-  if (cells.empty()) cells = cell_under((west + east) / 2, (south + north) / 2, section, terrain);
+  const Window cells = cells_in_box(section, terrain);
   if (!has_ground(cells, terrain)) refuse_wall(section.place());
   return cells;
 }
 
-std::vector<Window> area_cells(const Section& section, const Terrain& terrain) {
+Inflow inflow_in(const Section& section, const Terrain& terrain) {
   for (const char* key : {"x", "y", "radius"}) section.require_at_most_one("box", key);
-  const std::vector<Window> areas = section.has("box") ? std::vector{box_cells(section, terrain)}
-                                                       : circle_cells(section, terrain);
-  std::vector<Window> cells;
-  for (const Window& area : areas) {
-    for (Index row = area.top; row < area.bottom; ++row) {
-      append_ground({row, area.left, row + 1, area.right}, terrain, cells);
+  Inflow inflow{section.has("box") ? std::vector{cells_in_box(section, terrain)}
+                                   : circle_cells(section, terrain)};
+  const auto count = [cells = inflow.cells, terrain] {
+    std::size_t found = 0;
+    for (const Window& window : cells) {
+      for (const Window& band : bands_of(window))
+        found += std::ranges::count(terrain.ground(band), true);
     }
-  }
-  if (cells.empty()) refuse_wall(section.place());
-  return cells;
+    return found;
+  };
+  inflow.count_ground = [once = std::async(std::launch::deferred, count).share()] {
+    return once.get();
+  };
+  return inflow;
+}
+
+// Each is looked at by the worker that holds its first cell, so no other needs that terrain.
+Requirement sites_on_ground(std::vector<Site> sites, const Terrain& terrain) {
+  const auto all = std::make_shared<const std::vector<Site>>(std::move(sites));
+  const auto first_on_wall = [all, terrain](const Window& own) {
+    const auto is_on_wall = [&](const Site& site) {
+      return own.contains(site.cells[0].top, site.cells[0].left) &&
+             std::ranges::none_of(site.cells,
+                                  [&](const Window& cells) { return has_ground(cells, terrain); });
+    };
+    const auto found = std::ranges::find_if(*all, is_on_wall);
+    return found == all->end() ? Finding() : Finding{static_cast<double>(found - all->begin())};
+  };
+  const auto check = [all](std::span<const Finding> first) {
+    if (first[0].exists()) refuse_wall(all->at(static_cast<std::size_t>(first[0].value)).place);
+  };
+  return {{first_on_wall}, check};
 }
 
 Line line_along(const Section& section, const Terrain& terrain, const Problem& problem) {

@@ -17,8 +17,8 @@ Window point_cell(const Section& section, const Terrain& terrain);
 // The cells of `box`, NODATA included.
 Window box_cells(const Section& section, const Terrain& terrain);
 
-// The cells with ground in `box`, or within `radius` of `x` and `y`, as disjoint windows.
-std::vector<Window> area_cells(const Section& section, const Terrain& terrain);
+// In `box`, or within `radius` of `x` and `y`, with no discharge yet.
+Inflow inflow_in(const Section& section, const Terrain& terrain);
 
 // The faces along `points`, from each cell's corner to the next. Flow to the line's left is
 // positive. The problem must have its levels and outflows.
@@ -33,8 +33,11 @@ LevelPoint level_point(const Section& section, const Terrain& terrain);
 // in order already.
 void line_up(Level& level, const Section& section);
 
-// `places` has the file and line of each.
-Requirement gauges_on_ground(const std::vector<Gauge>& gauges,
-                             const std::vector<std::string>& places, const Terrain& terrain);
+// Cells of which some must be ground. point_cell and inflow_in leave that to be checked so.
+struct Site {
+  std::string place;  // in the scenario
+  std::vector<Window> cells;
+};
+Requirement sites_on_ground(std::vector<Site> sites, const Terrain& terrain);
 
 }  // namespace flood

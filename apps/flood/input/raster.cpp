@@ -67,7 +67,8 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       mosaic_(*band_.dataset),
       decoder_(file_, band_, mosaic_, blocks_),
       takes_turns_(band.has_value() || !suits_threads(band_)) {
-  declare_files_of(*band_.dataset);
+  // Listing them would look for each tile.
+  if (mosaic_.tiles().size() <= kMostFilesAtOnce) declare_files_of(*band_.dataset);
   band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;

@@ -116,9 +116,8 @@ void read_xyz_labels(GDALDataset& dataset) {
 
 // The job copies those that are small, and a finished one runs again if any has changed.
 void declare_files_of(GDALDataset& dataset) {
-  constexpr int kMostAtOnce = 64;
   const CPLStringList all(dataset.GetFileList());
-  for (int index = 0; index < (all.size() <= kMostAtOnce ? all.size() : 1); ++index) {
+  for (int index = 0; index < (all.size() <= kMostFilesAtOnce ? all.size() : 1); ++index) {
     // Merely looking at a raster in QGIS adds statistics and overviews beside it.
     const std::string file = all[index];
     if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) polder::InputInParts{file};

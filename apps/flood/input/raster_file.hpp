@@ -53,6 +53,7 @@ void refuse_if_incomplete(GDALDataset& dataset);
 
 // Tells the job of its file and side files. Of many tiles, each is told of when it is first read.
 void declare_files_of(GDALDataset& dataset);
+inline constexpr int kMostFilesAtOnce = 64;
 
 // GDAL before 3.7 reads those as if they had no sign.
 bool has_signed_bytes(GDALDataset& dataset);

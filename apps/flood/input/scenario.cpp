@@ -70,8 +70,9 @@ class Reader {
     read_times();
     feeds_.emplace(top_, problem_, terrain_.datum(), record, statements_);
     for (const auto& section : top_.sections("inflow", {"x", "y", "radius", "box", "discharge"})) {
-      problem_.inflows.push_back(
-          {area_cells(section, terrain_), feeds_->series(section, kDischarge)});
+      Inflow& inflow = problem_.inflows.emplace_back(inflow_in(section, terrain_));
+      inflow.discharge = feeds_->series(section, kDischarge);
+      sites_.push_back({section.place(), inflow.cells});
     }
     for (const auto& section : top_.sections("level", {"edge", "mask", "level", "point"})) {
       problem_.levels.push_back(level(section));
@@ -85,10 +86,8 @@ class Reader {
     for (const auto& section : top_.sections("rain", {"box", "rate"})) {
       read_rain(section);
     }
-    std::vector<std::string> gauge_places;
     for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
       problem_.gauges.push_back(gauge(section));
-      gauge_places.push_back(section.place());
     }
     for (const auto& section : top_.sections("line", {"name", "points"})) {
       problem_.lines.push_back(line_along(section, terrain_, problem_));
@@ -98,9 +97,9 @@ class Reader {
     const std::vector<Requirement>& of_rasters = terrain_.open_requirements();
     problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
                                  of_rasters.end());
-    if (!gauge_places.empty()) {
-      problem_.requirements.push_back(gauges_on_ground(problem_.gauges, gauge_places, terrain_));
-    }
+    if (!sites_.empty())
+      problem_.requirements.insert(problem_.requirements.begin(),
+                                   sites_on_ground(sites_, terrain_));
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -284,6 +283,7 @@ class Reader {
   Gauge gauge(const Section& section) {
     const std::string name = claim_name(section, "gauge");
     const Window cell = point_cell(section, terrain_);
+    sites_.push_back({section.place(), {cell}});
     return {name, cell.top, cell.left};
   }
 
@@ -320,6 +320,7 @@ class Reader {
   Scenario scenario_;
   Problem& problem_ = scenario_.problem;
   std::optional<FeedReader> feeds_;
+  std::vector<Site> sites_;
   std::set<Edge> open_edges_;
   std::set<std::pair<std::string, std::string>> names_;
 };

@@ -33,6 +33,7 @@ struct Scenario {
   std::optional<Instant> start;              // the date of time 0
   std::filesystem::path initial_state;       // empty if it has none
   std::vector<std::filesystem::path> files;  // that any of its texts may name
+  bool wants_rasters = true;                 // among its results
 
   // For a problem that lies nowhere: its south-west corner is the origin.
   static Scenario unplaced(Problem problem, std::string title) {

@@ -118,12 +118,11 @@ std::string joined(std::span<const std::string> parts) {
 class Contents {
  public:
   Contents(const Scenario& scenario, Stage stage, std::optional<std::uint64_t> job)
-      : scenario_(scenario),
-        blocks_(scenario.problem.grid()),
-        layers_(layers_of(scenario.problem)),
-        state_layers_(state_layers_of(scenario.problem, stage)),
-        stage_(stage),
-        job_(job) {}
+      : scenario_(scenario), blocks_(scenario.problem.grid()), stage_(stage), job_(job) {
+    if (!scenario.wants_rasters) return;
+    layers_ = layers_of(scenario.problem);
+    state_layers_ = state_layers_of(scenario.problem, stage);
+  }
 
  protected:
   const Scenario& scenario_;
@@ -192,7 +191,8 @@ class DraftFiles final : public Draft, Contents {
       for (const auto& [name, bytes] : files) unsynced_.write(into / name, bytes);
     };
     write_all(folder, table_files(scenario_, tables));
-    write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
+    if (!layers_.empty())
+      write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
     if (!state_layers_.empty()) {
       write_all(folder / kStateStore,
                 describe_results(scenario_, state_layers_, blocks_.side(),

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 50ms;
+constexpr Duration kIdleLookGap = 1s;  // a message or a signal cuts it short
 constexpr Duration kWritingLookGap = 2ms;
 constexpr Duration kDeliveryGap = 1s;
 constexpr Duration kFirstCallGap = 200ms;
@@ -73,6 +74,7 @@ class StandIn {
   Descriptor bookmark_;
   Time heard_ = Time::clock::now();
   bool has_reported_ = read_report(directory_).has_value();
+  bool has_started_ = false;  // the agent's run
   bool has_left_files_ = false;
   bool has_ended_ = false;
   std::string complaint_;  // the last, from the relay or from what runs it
@@ -134,6 +136,7 @@ void StandIn::take(const Report& report) {
   copy->written = std::chrono::system_clock::now();
   write_report(directory_, *copy);
   has_reported_ = true;
+  has_started_ = copy->status.started;
 }
 
 void StandIn::take(const Ended& ended) {
@@ -181,7 +184,10 @@ void StandIn::call(const Route& route) {
     }
     const bool is_writing =
         delivery_.handled != assignment_.order.offsets || results_.owes_receipts();
-    const Wire::Arrivals arrivals = call.receive(is_writing ? kWritingLookGap : kLookGap);
+    const bool is_idle = has_started_ && !killed;
+    const Wire::Arrivals arrivals = call.receive(is_writing ? kWritingLookGap
+                                                 : is_idle  ? kIdleLookGap
+                                                            : kLookGap);
     if (arrivals.has_bytes && heard_ > began) heard_ = Time::clock::now();
     for (const std::string& message : arrivals.messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));

@@ -27,6 +27,8 @@ int main(int argc, char** argv) try {
   app.add_option("--expected-output", expected_shape, "Only print what a job of this shape must");
   app.add_flag("--observe", features.observes, "Observe values that differ in every execution");
   app.add_flag("--relayout", features.relayouts, "Change the arrays' layouts now and then");
+  app.add_flag("--fetch", features.fetches,
+               "Use fetches, ghosts, periodic halos and all collectives");
   app.add_option("--store", features.store, "Write arrays to this Zarr store now and then");
   bool lists_stored = false;
   app.add_flag("--list-stored", lists_stored, "As the expected output, list the store's cells");

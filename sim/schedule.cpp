@@ -30,7 +30,9 @@ constexpr const char* kWithoutMajority = "resumed without a majority";
 
 Features features_of(std::uint64_t seed) {
   Random random(mix(seed, 3));
-  return {.observes = random.percent(35), .relayouts = random.percent(25)};
+  return {.observes = random.percent(35),
+          .relayouts = random.percent(25),
+          .fetches = seed >= kFirstSeedWithFetches};
 }
 
 class Schedule : Observer {

@@ -7,6 +7,9 @@
 
 namespace polder::sim {
 
+// The programs of lower seeds, which tests pin, stay without Features::fetches.
+inline constexpr std::uint64_t kFirstSeedWithFetches = 1'000'000'000;
+
 // Runs the seed's program in the seed's world, through its faults and any resumes, to the end.
 // Throws Violation if a promise is broken.
 Coverage run_schedule(std::uint64_t seed, Verbosity verbosity = Verbosity::kSilent,

@@ -128,10 +128,19 @@ struct Variable {
   std::function<void(Bytes)> write;
 };
 
-// What one worker gives another in a swap. `rank` is the other's.
+// What one worker gives another, in a swap or as messages. `rank` is the other's.
 struct Packet {
   int rank = 0;
   std::vector<Bytes> parts;
+
+  std::size_t bytes() const {
+    std::size_t sum = 0;
+    for (const Bytes part : parts) sum += part.size();
+    return sum;
+  }
+  void copy_to(std::byte* room) const {
+    for (const Bytes part : parts) room = std::copy(part.begin(), part.end(), room);
+  }
 };
 
 using Observation = std::function<std::vector<std::byte>()>;
@@ -201,6 +210,9 @@ class Worker {
   // A list starts empty. Any other state is one element, which starts as `initial`.
   virtual StateId declare_state(std::string_view name, Element element, Bytes initial) = 0;
   virtual MailboxId declare_mailbox(std::string_view name, Element element, Access access) = 0;
+  // Runs one superstep of the job. `points` are as in gather().
+  virtual StateId declare_ghosts(std::string_view name, ArrayId array,
+                                 std::span<const Index> points, Site site) = 0;
   // It is saved for as long as it lives.
   virtual void declare_keepsake(std::string_view name, std::weak_ptr<Keepsake> keepsake) = 0;
   virtual void declare_input(const std::string& path) = 0;
@@ -276,10 +288,15 @@ class Worker {
   virtual Bytes get_state(StepId step, StateId state) = 0;
   virtual void set_state(StepId step, StateId state, Bytes value, bool append) = 0;
   virtual void reduce(StepId step, StateId result, Operation operation, Bytes values) = 0;
+  virtual void reduce_each(StepId step, StateId result, Operation operation, Bytes values) = 0;
+  virtual void reduce_before(StepId step, StateId result, Operation operation, Bytes values) = 0;
+  virtual void find_place(StepId step, StateId result, Operation operation, Type type, Bytes values,
+                          Index first) = 0;
+  virtual void fetch(StepId step, StateId result, ArrayId array, std::span<const Index> points) = 0;
   virtual void broadcast(StepId step, StateId result, Bytes values, int root) = 0;
   virtual void all_gather(StepId step, StateId result, Bytes values) = 0;
   virtual void send(StepId step, MailboxId mailbox, int rank, Bytes values) = 0;
-  virtual Bytes receive(StepId step, MailboxId mailbox) = 0;  // each: an int32 sender, an element
+  virtual std::vector<Packet> receive(StepId step, MailboxId mailbox) = 0;  // by sender
   // A `size` other than 0 is that of every value that `look` can return.
   virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
   // For a library whose `look` opens no file.

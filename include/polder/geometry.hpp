@@ -85,13 +85,16 @@ struct Layout {
 };
 
 // How many cells around its tile a worker sees, for each of the array's dimensions, corners
-// included. Halo{{1, 0}, {2, 0}} is one row above and two below. Cells outside the array are zero.
+// included. Halo{{1, 0}, {2, 0}} is one row above and two below. Cells outside the array are zero,
+// unless their dimension is periodic: then they show the cells at its other end.
 struct Halo {
   std::vector<Index> before;  // one width for each dimension, or one for all, or none
   std::vector<Index> after;
+  std::vector<bool> periodic{};  // likewise
 };
 
 inline Halo halo(Index width) { return {{width}, {width}}; }
+inline Halo periodic_halo(Index width) { return {{width}, {width}, {true}}; }
 
 // Who may use get, put and their kin. Views, halos and transfers work on every array.
 enum class Access : std::uint8_t {

@@ -55,6 +55,13 @@ struct Message {
   T value;
 };
 
+// All that one worker has sent, in order.
+template <Plain T>
+struct Run {
+  int from = 0;
+  std::vector<T> values;
+};
+
 // Parameters that take their types from the handle beside them, so that `{y, x}`, `1` or a vector
 // converts as it should.
 template <class T>

@@ -69,6 +69,16 @@ class Job : public Scope {
     worker_->declare_transfer(level, from.end, to.end);
   }
 
+  // A halo by a list of points, as for an unstructured mesh. Each worker gives its own points. From
+  // then on the list holds their values, as a halo would, and only boundaries may change it. The
+  // array may be closed, and keeps its layout. This call runs one superstep of the job.
+  template <Plain T, std::size_t N>
+  List<T> ghosts(std::string_view name, Array<T, N> array, Values<Point<N>> points,
+                 Group::Site site = Group::Site::current()) {
+    return {worker_->declare_ghosts(name, array.id, core::indices_of(points),
+                                    {site.file_name(), site.line()})};
+  }
+
   // Whatever outlives a superstep and is in no array belongs in private state.
   template <Plain T>
   State<T> state(std::string_view name, const T& initial = {}) {

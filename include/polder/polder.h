@@ -51,6 +51,7 @@ typedef struct {
   int64_t halo_before[3];
   int64_t halo_after[3];
   polder_access access;
+  int periodic[3];  // whether the halo shows the other end of that dimension
 } polder_array_spec;
 
 typedef struct {
@@ -108,6 +109,9 @@ polder_state polder_declare_state(const char* name, polder_element element,
 polder_state polder_declare_list(const char* name, polder_element element) POLDER_NOEXCEPT;
 polder_mailbox polder_declare_mailbox(const char* name, polder_element element,
                                       polder_access access) POLDER_NOEXCEPT;
+// A list that holds the cells at this worker's `points`, as a halo would. Runs a job superstep.
+polder_state polder_declare_ghosts(const char* name, polder_array array, const int64_t* points,
+                                   size_t count) POLDER_NOEXCEPT;
 void polder_declare_input(const char* path) POLDER_NOEXCEPT;
 
 polder_box polder_bounds(polder_array array) POLDER_NOEXCEPT;
@@ -170,6 +174,18 @@ void polder_append(polder_step step, polder_state list, const void* values,
 
 void polder_reduce(polder_step step, polder_state result, polder_operation operation,
                    const void* values, size_t count) POLDER_NOEXCEPT;
+void polder_reduce_each(polder_step step, polder_state list, polder_operation operation,
+                        const void* values, size_t count) POLDER_NOEXCEPT;  // element by element
+// Over the members of lower rank.
+void polder_reduce_before(polder_step step, polder_state result, polder_operation operation,
+                          const void* values, size_t count) POLDER_NOEXCEPT;
+// The place of the POLDER_MIN or POLDER_MAX, as POLDER_INT64. These values' count from `first`.
+void polder_find_place(polder_step step, polder_state result, polder_operation operation,
+                       polder_type type, const void* values, size_t count,
+                       int64_t first) POLDER_NOEXCEPT;
+// A collective read, even of a closed array. The boundary puts the values into `list`.
+void polder_fetch(polder_step step, polder_state list, polder_array array, const int64_t* points,
+                  size_t count) POLDER_NOEXCEPT;
 void polder_broadcast(polder_step step, polder_state result, const void* values, size_t count,
                       int root) POLDER_NOEXCEPT;
 void polder_all_gather(polder_step step, polder_state list, const void* values,
@@ -181,6 +197,10 @@ void polder_send(polder_step step, polder_mailbox mailbox, int rank, const void*
 void polder_receive(polder_step step, polder_mailbox mailbox,
                     void (*handle)(int from, const void* value, void* context),
                     void* context) POLDER_NOEXCEPT;
+// The same, with one call for all the messages of each sender.
+void polder_receive_runs(polder_step step, polder_mailbox mailbox,
+                         void (*handle)(int from, const void* values, size_t count, void* context),
+                         void* context) POLDER_NOEXCEPT;
 
 // For what a program cannot compute again. `look` writes at most `capacity` bytes to `out`, and
 // returns how many. A replay gets the same bytes and count without a call of `look`.

@@ -118,15 +118,30 @@ class Scope {
   // Takes all messages that boundaries have delivered so far, by sender and then in the order sent.
   template <class T>
   std::vector<Message<T>> receive(Mailbox<T> mailbox) const {
-    const core::Bytes bytes = worker_->receive(id_, mailbox.id);
-    std::vector<Message<T>> messages(bytes.size() / (sizeof(int) + sizeof(T)));
-    const std::byte* next = bytes.data();
-    for (Message<T>& message : messages) {
-      std::memcpy(&message.from, next, sizeof(int));
-      std::memcpy(&message.value, next + sizeof(int), sizeof(T));
-      next += sizeof(int) + sizeof(T);
+    const std::vector<core::Packet> packets = worker_->receive(id_, mailbox.id);
+    std::size_t bytes = 0;
+    for (const core::Packet& packet : packets) bytes += packet.bytes();
+    std::vector<Message<T>> messages(bytes / sizeof(T));
+    Message<T>* next = messages.data();
+    for (const core::Packet& packet : packets) {
+      for (const core::Bytes part : packet.parts) {
+        for (std::size_t at = 0; at < part.size(); at += sizeof(T), ++next) {
+          next->from = packet.rank;
+          std::memcpy(&next->value, part.data() + at, sizeof(T));
+        }
+      }
     }
     return messages;
+  }
+  // The same, as one run for each worker that has sent any. Many messages cost far less this way.
+  template <class T>
+  std::vector<Run<T>> receive_runs(Mailbox<T> mailbox) const {
+    std::vector<Run<T>> runs;
+    for (const core::Packet& packet : worker_->receive(id_, mailbox.id)) {
+      runs.push_back({packet.rank, std::vector<T>(packet.bytes() / sizeof(T))});
+      packet.copy_to(reinterpret_cast<std::byte*>(runs.back().values.data()));
+    }
+    return runs;
   }
 
   // The one way in for what a program cannot compute again, such as a measured speed. Returns what

@@ -176,6 +176,53 @@ class Step : public Scope {
     worker_->broadcast(id_, result.id, std::as_bytes(values), root);
   }
 
+  // Element by element. Every call, on every member, gives as many values as `result` will hold.
+  template <Number T>
+  void sum_each(List<T> result, Values<T> values) const {
+    worker_->reduce_each(id_, result.id, core::Operation::kAdd, std::as_bytes(values));
+  }
+  template <Number T>
+  void min_each(List<T> result, Values<T> values) const {
+    worker_->reduce_each(id_, result.id, core::Operation::kMin, std::as_bytes(values));
+  }
+  template <Number T>
+  void max_each(List<T> result, Values<T> values) const {
+    worker_->reduce_each(id_, result.id, core::Operation::kMax, std::as_bytes(values));
+  }
+
+  // Scans: each member gets the result for the members of lower rank. The first gets what no values
+  // give: 0, or the greatest or least T. Each costs as much as an all_gather of one value.
+  template <Number T>
+  void sum_before(State<T> result, const Some<Value<T>>& values) const {
+    worker_->reduce_before(id_, result.id, core::Operation::kAdd, values.bytes());
+  }
+  template <Number T>
+  void min_before(State<T> result, const Some<Value<T>>& values) const {
+    worker_->reduce_before(id_, result.id, core::Operation::kMin, values.bytes());
+  }
+  template <Number T>
+  void max_before(State<T> result, const Some<Value<T>>& values) const {
+    worker_->reduce_before(id_, result.id, core::Operation::kMax, values.bytes());
+  }
+
+  // The place of the least or the greatest of all members' values, or -1 if there are none. A call
+  // gives one number or a contiguous range, whose places count from `first`, which is 0 or more.
+  // The least place wins a tie.
+  void arg_min(State<Index> result, const auto& values, Index first) const {
+    find_place(result, core::Operation::kMin, values, first);
+  }
+  void arg_max(State<Index> result, const auto& values, Index first) const {
+    find_place(result, core::Operation::kMax, values, first);
+  }
+
+  // A collective read of any array, even a closed one. The boundary sets `result` to the values
+  // that this member's points have after it. The group must hold those cells. Only they travel, in
+  // one more round. No arrive() may follow.
+  template <class T, std::size_t N>
+  void fetch(List<T> result, Array<T, N> array, Values<Point<N>> points) const {
+    worker_->fetch(id_, result.id, array.id, core::indices_of(points));
+  }
+
   // Gives an array other cuts within the same bounds, at this superstep's boundary and after its
   // writes. Values stay as they are, and halos, transfers and levels of access follow the new
   // owners. Every member gives the same layout. The group must hold all of the array and of its
@@ -243,6 +290,17 @@ class Step : public Scope {
     } else {
       worker_->scatter(id_, array, operation, core::indices_of(std::get<1>(cells)), values);
     }
+  }
+
+  template <Number T>
+  void find_place(State<Index> result, core::Operation operation, T value, Index first) const {
+    find_place(result, operation, std::span(&value, 1), first);
+  }
+  template <std::ranges::contiguous_range Range, Number T = std::ranges::range_value_t<Range>>
+  void find_place(State<Index> result, core::Operation operation, const Range& values,
+                  Index first) const {
+    worker_->find_place(id_, result.id, operation, core::element_of<T>().type,
+                        std::as_bytes(std::span(values)), first);
   }
 
   Index number_;

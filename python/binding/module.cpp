@@ -46,9 +46,7 @@ std::string describe(const py::dtype& dtype) {
   return text + '}';
 }
 
-// Of what `self` is about to declare.
-core::Element element_of(Worker& self, const py::dtype& dtype) {
-  core::describe_next_element(self.core(), describe(dtype));
+core::Element element_of(const py::dtype& dtype) {
   const auto size = static_cast<std::size_t>(dtype.itemsize());
   const auto either = [&](core::Type narrow, core::Type wide) {
     return core::Element{size == 4 ? narrow : size == 8 ? wide : core::Type::kPlain, size};
@@ -57,6 +55,12 @@ core::Element element_of(Worker& self, const py::dtype& dtype) {
   if (dtype.kind() == 'i') return either(core::Type::kInt32, core::Type::kInt64);
   if (dtype.kind() == 'u') return either(core::Type::kUint32, core::Type::kUint64);
   return {core::Type::kPlain, size, has_no_padding(dtype)};
+}
+
+// Of what `self` is about to declare.
+core::Element element_of(Worker& self, const py::dtype& dtype) {
+  core::describe_next_element(self.core(), describe(dtype));
+  return element_of(dtype);
 }
 
 Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
@@ -88,10 +92,11 @@ py::bytearray copy_of(core::Bytes bytes) {
 void bind_declarations(py::class_<Worker>& type) {
   using End = std::tuple<std::uint32_t, int, Corners>;
   type.def("declare_array", [](Worker& self, std::string name, const py::dtype& dtype, bool per_pod,
-                               const std::vector<Cut>& layouts, const Corners& halo, int access) {
+                               const std::vector<Cut>& layouts, const Corners& halo,
+                               const std::vector<bool>& periodic, int access) {
     const std::size_t dimensions = layouts.at(0).first.first.size();
     const auto layout_of = [&](int pod) { return widen_layout(layouts.at(pod), dimensions); };
-    const ArrayOptions options{{halo.first, halo.second}, static_cast<Access>(access)};
+    const ArrayOptions options{{halo.first, halo.second, periodic}, static_cast<Access>(access)};
     return static_cast<std::uint32_t>(self.core().declare_array(
         {std::move(name), element_of(self, dtype), dimensions, per_pod, layout_of, options}));
   });
@@ -110,6 +115,13 @@ void bind_declarations(py::class_<Worker>& type) {
            [](Worker& self, std::string_view name, const py::dtype& dtype, int access) {
              return static_cast<std::uint32_t>(self.core().declare_mailbox(
                  name, element_of(self, dtype), static_cast<Access>(access)));
+           });
+  type.def("declare_ghosts",
+           [](Worker& self, std::string_view name, std::uint32_t array, const Points& points) {
+             self.end_left_loops();
+             self.variables.note_inner_loop();
+             return static_cast<std::uint32_t>(
+                 self.core().declare_ghosts(name, ArrayId{array}, indices_in(points), {"ghosts"}));
            });
   type.def("declare_input",
            [](Worker& self, const std::string& path) { self.core().declare_input(path); });
@@ -207,10 +219,24 @@ void bind_states(py::class_<Worker>& type) {
                            const py::array& values, bool append) {
     self.core().set_state(StepId{step}, StateId{state}, bytes_of(values), append);
   });
-  type.def("reduce", [](Worker& self, std::uint64_t step, std::uint32_t state, int operation,
-                        const py::array& values) {
-    self.core().reduce(StepId{step}, StateId{state}, static_cast<core::Operation>(operation),
-                       bytes_of(values));
+  const auto reduction = [](auto call) {
+    return [call](Worker& self, std::uint64_t step, std::uint32_t state, int operation,
+                  const py::array& values) {
+      (self.core().*call)(StepId{step}, StateId{state}, static_cast<core::Operation>(operation),
+                          bytes_of(values));
+    };
+  };
+  type.def("reduce", reduction(&core::Worker::reduce));
+  type.def("reduce_each", reduction(&core::Worker::reduce_each));
+  type.def("reduce_before", reduction(&core::Worker::reduce_before));
+  type.def("find_place", [](Worker& self, std::uint64_t step, std::uint32_t state, int operation,
+                            const py::array& values, Index first) {
+    self.core().find_place(StepId{step}, StateId{state}, static_cast<core::Operation>(operation),
+                           element_of(values.dtype()).type, bytes_of(values), first);
+  });
+  type.def("fetch", [](Worker& self, std::uint64_t step, std::uint32_t state, std::uint32_t array,
+                       const Points& points) {
+    self.core().fetch(StepId{step}, StateId{state}, ArrayId{array}, indices_in(points));
   });
   type.def("broadcast", [](Worker& self, std::uint64_t step, std::uint32_t state,
                            const py::array& values, int root) {
@@ -233,7 +259,13 @@ void bind_states(py::class_<Worker>& type) {
     return copy_of(self.core().observe(StepId{step}, look_once, 0));
   });
   type.def("receive", [](Worker& self, std::uint64_t step, std::uint32_t mailbox) {
-    return copy_of(self.core().receive(StepId{step}, MailboxId{mailbox}));
+    py::list runs;
+    for (const core::Packet& packet : self.core().receive(StepId{step}, MailboxId{mailbox})) {
+      py::array bytes = py::array_t<std::uint8_t>(static_cast<py::ssize_t>(packet.bytes()));
+      packet.copy_to(room_in(bytes).data());
+      runs.append(py::make_tuple(packet.rank, bytes));
+    }
+    return runs;
   });
 }
 

@@ -15,11 +15,13 @@ from polder import _core
 from polder.handles import Access, Array, Extents, List, Mailbox, Part, State
 from polder.handles import Element, layout_of, plain_dtype
 from polder.values import T, convert
-from polder.scope import Loop, Scope
+from polder.scope import Loop, Scope, _require
 
 Path = Union[str, "os.PathLike[str]"]
 # One width all round, or for each dimension one width or a pair (before, after).
 Halo = Union[int, Sequence[Union[int, tuple[int, int]]]]
+# Whether the halo shows the other end of the array: in all dimensions, or for each.
+Periodic = Union[bool, Sequence[bool]]
 
 
 class _NotJoined:
@@ -70,9 +72,10 @@ class Job(Scope):
         dtype: Element[T],
         halo: Halo = 0,
         access: Access = Access.OPEN,
+        periodic: Periodic = False,
     ) -> Array[T]:
         """An array shared by all workers."""
-        return self._array(name, False, [extents], dtype, halo, access)
+        return self._array(name, False, [extents], dtype, halo, access, periodic)
 
     def pod_array(
         self,
@@ -81,14 +84,21 @@ class Job(Scope):
         dtype: Element[T],
         halo: Halo = 0,
         access: Access = Access.OPEN,
+        periodic: Periodic = False,
     ) -> Array[T]:
         """An array of which each pod has its own copy. `extents` may be a function of the pod."""
         layouts = [extents(pod) if callable(extents) else extents for pod in range(self.pod.count)]
-        return self._array(name, True, layouts, dtype, halo, access)
+        return self._array(name, True, layouts, dtype, halo, access, periodic)
 
     def transfer(self, level: int, source: Part, target: Part) -> None:
         """Copies one box to another at every boundary of `level`."""
         self._worker.declare_transfer(level, source.end, target.end)
+
+    def ghosts(self, name: str, array: Array[T], points: ArrayLike) -> List[T]:
+        """A list that holds this worker's `points` as a halo would. Runs a superstep of the job."""
+        _require(array, Array)
+        number = self._worker.declare_ghosts(name, array.id, array._points(points)[0])
+        return List(name, number, array.dtype)
 
     def state(self, name: str, dtype: Element[T], initial: Optional[ArrayLike] = None) -> State[T]:
         plain = plain_dtype(dtype)
@@ -119,11 +129,18 @@ class Job(Scope):
         dtype: Element[T],
         halo: Halo,
         access: Access,
+        periodic: Periodic,
     ) -> Array[T]:
         plain = plain_dtype(dtype)
         layouts = [layout_of(each) for each in extents]
         number = self._worker.declare_array(
-            name, plain, per_pod, layouts, _halo(halo), Access(access)
+            name,
+            plain,
+            per_pod,
+            layouts,
+            _halo(halo),
+            np.atleast_1d(periodic).tolist(),
+            Access(access),
         )
         return Array(name, number, plain, self._worker.bounds(number))
 

@@ -21,6 +21,7 @@ _PUT, _ADD, _MIN, _MAX = range(4)
 _READ, _WRITE, _OVERWRITE, _UPDATE = range(4)
 
 Cells = Union[Point, Boxes, ArrayLike]
+Reduction = Callable[[int, int, int, NDArray[Any]], None]
 Changed = Union[None, Boxes, list[Boxes]]  # None is the whole tile
 
 
@@ -135,10 +136,17 @@ class Scope:
 
     def receive(self, mailbox: Mailbox[T]) -> tuple[NDArray[np.int32], NDArray[T]]:
         """Takes the senders and the values of all delivered messages, by sender and sequence."""
+        runs = self.receive_runs(mailbox)
+        senders = np.repeat(np.array(list(runs), np.int32), [len(run) for run in runs.values()])
+        return senders, np.concatenate(
+            [np.empty(0, mailbox.dtype), *runs.values()], dtype=mailbox.dtype
+        )
+
+    def receive_runs(self, mailbox: Mailbox[T]) -> dict[int, NDArray[T]]:
+        """The same, as one array for each rank that has sent any. Many messages cost far less."""
         _require(mailbox, Mailbox)
-        data = self._worker.receive(self._id, mailbox.id)
-        messages = np.frombuffer(data, [("from", np.int32), ("value", mailbox.dtype)])
-        return messages["from"].copy(), messages["value"].copy()
+        runs = self._worker.receive(self._id, mailbox.id)
+        return {sender: data.view(mailbox.dtype) for sender, data in runs}
 
     def observe(self, look: Callable[[], ArrayLike]) -> Any:
         """What `look` returns, as a NumPy scalar or array. A replay gets it back with no call."""
@@ -219,13 +227,48 @@ class Step(Scope):
 
     def sum(self, result: State[T], values: ArrayLike) -> None:
         """This superstep's boundary sets `result` to the exact sum of all members' values."""
-        self._reduce(result, _ADD, values)
+        self._reduce(self._worker.reduce, result, _ADD, values)
 
     def min(self, result: State[T], values: ArrayLike) -> None:
-        self._reduce(result, _MIN, values)
+        self._reduce(self._worker.reduce, result, _MIN, values)
 
     def max(self, result: State[T], values: ArrayLike) -> None:
-        self._reduce(result, _MAX, values)
+        self._reduce(self._worker.reduce, result, _MAX, values)
+
+    def sum_each(self, result: List[T], values: ArrayLike) -> None:
+        """Element by element. Every call gives as many values as `result` will hold."""
+        self._reduce_each(result, _ADD, values)
+
+    def min_each(self, result: List[T], values: ArrayLike) -> None:
+        self._reduce_each(result, _MIN, values)
+
+    def max_each(self, result: List[T], values: ArrayLike) -> None:
+        self._reduce_each(result, _MAX, values)
+
+    def sum_before(self, result: State[T], values: ArrayLike) -> None:
+        """A scan: each member gets the result for the members of lower rank."""
+        self._reduce(self._worker.reduce_before, result, _ADD, values)
+
+    def min_before(self, result: State[T], values: ArrayLike) -> None:
+        self._reduce(self._worker.reduce_before, result, _MIN, values)
+
+    def max_before(self, result: State[T], values: ArrayLike) -> None:
+        self._reduce(self._worker.reduce_before, result, _MAX, values)
+
+    def arg_min(self, result: State[np.int64], values: ArrayLike, first: int) -> None:
+        """The place of the least of all members' values. This call's count from `first`."""
+        self._find_place(result, _MIN, values, first)
+
+    def arg_max(self, result: State[np.int64], values: ArrayLike, first: int) -> None:
+        self._find_place(result, _MAX, values, first)
+
+    def fetch(self, result: List[T], array: Array[T], points: ArrayLike) -> None:
+        """A collective read, even of a closed array: the values that follow this boundary."""
+        _require(result, List)
+        _require(array, Array)
+        if result.dtype != array.dtype:
+            raise TypeError(f"a fetch from array '{array.name}' needs a list of {array.dtype}")
+        self._worker.fetch(self._id, result.id, array.id, array._points(points)[0])
 
     def all_gather(self, result: List[T], values: ArrayLike) -> None:
         _require(result, List)
@@ -276,15 +319,28 @@ class Step(Scope):
             cells = _spread(values, shape)
             self._worker.scatter(self._id, array.id, operation, points, cells)
 
-    def _reduce(self, result: State[T], operation: int, values: ArrayLike) -> None:
+    def _reduce(self, call: Reduction, result: State[T], operation: int, values: ArrayLike) -> None:
         if isinstance(result, (Array, List)):
             raise TypeError(
-                "a reduction gives one value, in a State. To reduce element by element, use add, "
-                "min_at or max_at on an array"
+                "a reduction gives one value, in a State. To reduce element by element, use "
+                "sum_each, min_each or max_each on a list"
             )
         _require(result, State)
         values = result._values(without_masked_cells(values), may_wrap=operation == _ADD)
-        self._worker.reduce(self._id, result.id, operation, values)
+        call(self._id, result.id, operation, values)
+
+    def _reduce_each(self, result: List[T], operation: int, values: ArrayLike) -> None:
+        _require(result, List)
+        row = result._values(values, may_wrap=operation == _ADD)
+        self._worker.reduce_each(self._id, result.id, operation, row)
+
+    def _find_place(
+        self, result: State[np.int64], operation: int, values: ArrayLike, first: int
+    ) -> None:
+        _require(result, State)
+        given = np.asarray(unmasked(values))
+        numbers = np.ascontiguousarray(given, given.dtype.newbyteorder("="))
+        self._worker.find_place(self._id, result.id, operation, numbers, first)
 
 
 def _require(handle: object, kind: Union[type, tuple[type, ...]]) -> None:

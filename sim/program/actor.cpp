@@ -15,11 +15,25 @@ using core::ViewMode;
 
 Cells cells_of(const Box<3>& box) { return {points_of(box), box}; }
 
+Point<3> wrapped(Point<3> point, const Box<3>& bounds, const std::vector<bool>& periodic) {
+  for (std::size_t d = 3 - periodic.size(); const bool wraps : periodic) {
+    if (wraps && point[d] < bounds.begin[d]) point[d] += bounds.extent(d);
+    if (wraps && point[d] >= bounds.end[d]) point[d] -= bounds.extent(d);
+    ++d;
+  }
+  return point;
+}
+
 }  // namespace
 
 void Actor::act(Rank rank, const Licence& licence, Block& block) {
   maybe_observe(block);
   if (script_.features.relayouts && random_.percent(40)) block.push_back(locate(rank));
+  if (script_.features.fetches) {
+    const std::size_t array = random_.below(script_.arrays.size());
+    block.push_back(
+        read_list(rank, array, !script_.arrays[array].ghosts.empty() && random_.percent(70)));
+  }
   for (auto count = random_.below(5); count > 0; --count) {
     if (auto op = random_op(rank, licence)) block.push_back(std::move(*op));
   }
@@ -93,6 +107,23 @@ std::optional<Op> Actor::post(Rank rank) {
   return post;
 }
 
+Op Actor::fetch(Rank rank, Level level, std::size_t array) {
+  Cells cells{random_points(random_, atlas_.bounds(array, script_.shape.pod_of(rank)))};
+  std::erase_if(cells.points, [&](const Point<3>& point) {
+    return script_.shape.level_between(rank, cell(rank, array, point).owner) < level;
+  });
+  std::vector<Bits>& found = fetched_[{rank, array}] = {};
+  for (const Point<3>& point : cells.points)
+    found.push_back(interpreter_.draft(cell(rank, array, point)));
+  return op::Fetch{array, std::move(cells)};
+}
+
+Op Actor::read_list(Rank rank, std::size_t array, bool of_ghosts) {
+  if (!of_ghosts) return op::ReadList{array, false, fetched_[{rank, array}]};
+  const Cells cells{script_.arrays[array].ghosts[index(rank)]};
+  return op::ReadList{array, true, read(rank, array, cells, &Interpreter::ghost)};
+}
+
 Op Actor::locate(Rank rank) {
   const std::size_t array = random_.below(script_.arrays.size());
   const Box<3>& bounds = atlas_.bounds(array, script_.shape.pod_of(rank));
@@ -138,15 +169,22 @@ void Actor::give(Rank rank, Level level, std::size_t state, Rank root, Block& bl
 
 Op Actor::gift(Rank rank, Level level, std::size_t state, Rank root) {
   const Source source = script_.states[state];
-  const std::size_t count = random_.between(source >= Source::kGather ? 0 : 1, 3);
-  op::Give gift{state, values(Type::kInt64, count), root, random_.percent(70)};
-  if (source == Source::kSum) {
+  const bool is_copied = source >= Source::kGather && source != Source::kSumEach;
+  const std::size_t count = random_.between(is_copied ? 0 : 1, 3);
+  const std::size_t width = source == Source::kSumEach  ? kRowWidth
+                            : source == Source::kArgMax ? 2
+                                                        : 1;
+  op::Give gift{state, values(Type::kInt64, count * width), root, random_.percent(70)};
+  if (source == Source::kArgMax) {
+    for (Bits& value : gift.values) value %= 16;  // so that there are ties
+  }
+  if (source == Source::kSum || source == Source::kSumBefore || source == Source::kSumEach) {
     for (Bits& value : gift.values) {
       const auto whole = static_cast<double>(from_bits<std::int64_t>(value));
       value = to_bits(std::ldexp(whole, random_.below(40)));
     }
   }
-  if (source >= Source::kGather) gift.values = with_observed(std::move(gift.values));
+  if (is_copied) gift.values = with_observed(std::move(gift.values));
   interpreter_.give(rank, level, gift);
   return gift;
 }
@@ -211,7 +249,9 @@ std::vector<Bits> Actor::read(Rank rank, std::size_t array, const Cells& cells, 
   const Box<3>& bounds = atlas_.bounds(array, script_.shape.pod_of(rank));
   std::vector<Bits> found;
   for (const Point<3>& point : cells.points) {
-    last_read_ = bounds.contains(point) ? (interpreter_.*sight)(rank, cell(rank, array, point)) : 0;
+    const Point<3> inside = wrapped(point, bounds, script_.arrays[array].options.halo.periodic);
+    const Sight way = inside == point ? sight : &Interpreter::look_around;
+    last_read_ = bounds.contains(inside) ? (interpreter_.*way)(rank, cell(rank, array, inside)) : 0;
     found.push_back(last_read_);
   }
   return found;

@@ -26,6 +26,8 @@ class Actor {
   void act(Rank rank, const Licence& licence, Block& block);
 
   void give(Rank rank, Level level, std::size_t state, Rank root, Block& block);
+  Op fetch(Rank rank, Level level,
+           std::size_t array);  // once the interpreter has passed the boundary
   Op recall(Rank rank, std::size_t state) const;
   Op print(Rank rank);
 
@@ -39,6 +41,7 @@ class Actor {
   std::optional<Op> get(Rank rank, std::size_t array, const Licence& licence);
   std::optional<Op> write(Rank rank, std::size_t array);
   std::optional<Op> post(Rank rank);
+  Op read_list(Rank rank, std::size_t array, bool of_ghosts);
   Op locate(Rank rank);
   Op look(Rank rank, std::size_t array, const Box<3>& box);
   Op paint(Rank rank, std::size_t array, const Licence& licence);
@@ -58,6 +61,7 @@ class Actor {
   Interpreter& interpreter_;
   Bits last_read_ = 0;
   std::optional<Bits> token_;  // of what the acting rank has just observed
+  std::map<std::pair<Rank, std::size_t>, std::vector<Bits>> fetched_;  // by rank and array
   std::uint64_t lines_ = 0;
 };
 

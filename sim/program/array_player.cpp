@@ -20,6 +20,20 @@ class TypedPlayer : public ArrayPlayer {
                  dynamic_cast<const TypedPlayer&>(target).part(plan.to));
   }
 
+  void declare_lists(Job& job, const ArrayPlan& plan) override {
+    fetched_ = job.list<T>("fetched");
+    if (!plan.ghosts.empty())
+      ghosts_ = job.ghosts("ghosts", array_, narrow(plan.ghosts[job.rank()]));
+  }
+
+  void fetch(const Step& step, const Cells& cells) const override {
+    step.fetch(fetched_, array_, narrow(cells.points));
+  }
+
+  std::vector<Bits> read_list(const Scope& scope, bool of_ghosts) const override {
+    return all_bits(scope.get(of_ghosts ? ghosts_ : fetched_));
+  }
+
   std::vector<Bits> get(const Scope& scope, const Cells& cells) const override {
     if (cells.box) return all_bits(scope.get_box(array_, core::narrow<N>(*cells.box)));
     if (cells.points.size() == 1) return {to_bits(scope.get(array_, narrow(cells.points[0])))};
@@ -124,6 +138,8 @@ class TypedPlayer : public ArrayPlayer {
 
   bool per_pod_;
   Array<T, N> array_;
+  List<T> fetched_;
+  List<T> ghosts_;
 };
 
 }  // namespace

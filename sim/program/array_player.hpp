@@ -15,6 +15,9 @@ class ArrayPlayer {
 
   virtual ~ArrayPlayer() = default;
   virtual void transfer_to(Job& job, const ArrayPlayer& target, const TransferPlan& plan) const = 0;
+  virtual void declare_lists(Job& job, const ArrayPlan& plan) = 0;
+  virtual void fetch(const Step& step, const Cells& cells) const = 0;
+  virtual std::vector<Bits> read_list(const Scope& scope, bool of_ghosts) const = 0;
   virtual std::vector<Bits> get(const Scope& scope, const Cells& cells) const = 0;
   virtual std::vector<Bits> look(const Step& step, const Cells& cells) const = 0;
   virtual std::vector<Bits> paint(const Step& step, const op::Paint& paint) const = 0;

@@ -62,6 +62,14 @@ ArrayPlan random_array(Random& random, const Script& script, Access widest) {
         random_layout(random, array.dimensions, shape.rank_count() / copies, large));
   }
   array.options = {random_halo(random, array.dimensions), random_access(random, widest)};
+  if (!script.features.fetches) return array;
+  for (std::size_t d = 0; d < array.dimensions; ++d)
+    array.options.halo.periodic.push_back(random.percent(50));
+  if (random.percent(50)) return array;
+  for (const Rank rank : shape.group(kJobLevel, Rank{})) {
+    const Layout<3>& layout = array.layouts[array.per_pod ? index(shape.pod_of(rank)) : 0];
+    array.ghosts.push_back(random_points(random, layout.bounds));
+  }
   return array;
 }
 
@@ -128,6 +136,12 @@ Box<3> random_box(Random& random, const Box<3>& bounds, Index longest) {
     box.end[d] = box.begin[d] + extent;
   }
   return box;
+}
+
+std::vector<Point<3>> random_points(Random& random, const Box<3>& bounds) {
+  std::vector<Point<3>> points(random.one_of({0, 1, 4, 20}));
+  for (Point<3>& point : points) point = random_box(random, bounds, 1).begin;
+  return points;
 }
 
 Script random_declarations(Random& random, const Shape& shape, Features features) {

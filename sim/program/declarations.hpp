@@ -18,4 +18,6 @@ Level deepest_level(const Shape& shape, const Atlas& atlas, const Region& from, 
 // Not empty, inside `bounds`, and at most `longest` cells along each dimension.
 Box<3> random_box(Random& random, const Box<3>& bounds, Index longest);
 
+std::vector<Point<3>> random_points(Random& random, const Box<3>& bounds);  // maybe none
+
 }  // namespace polder::sim

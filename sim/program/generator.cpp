@@ -30,6 +30,9 @@ class Generator {
     }
     audit(job);
     interpreter_.boundary(kJobLevel, Rank{});
+    // Their declarations, at which all cells are still zeros.
+    for (const ArrayPlan& array : script_.arrays)
+      script_.job_supersteps += array.ghosts.empty() ? 0 : 1;
     script_.lines = interpreter_.output();
     return std::move(script_);
   }
@@ -118,6 +121,7 @@ class Generator {
       split(place, loops_in_split, loops_after_wait, results);
     } else {
       interpreter_.boundary(place.level, place.first);
+      if (script_.features.fetches) maybe_fetch(place);
       if (script_.features.relayouts) maybe_relayout(place);
     }
   }
@@ -149,6 +153,14 @@ class Generator {
     for (int rest = 0; rest < 3; ++rest) interpreter_.boundary(level, first);
   }
 
+  void maybe_fetch(const Place& place) {
+    for (std::size_t array = 0; array < script_.arrays.size(); ++array) {
+      if (!random_.percent(20)) continue;
+      for (const Rank rank : ranks(place))
+        block(rank).push_back(actor_.fetch(rank, place.level, array));
+    }
+  }
+
   // The calls come last before the boundary that the interpreter has just passed.
   void maybe_relayout(Place place) {
     bool has_moved = false;
@@ -166,7 +178,7 @@ class Generator {
   bool relayout(const Place& place, std::size_t array) {
     const Shape& shape = script_.shape;
     const ArrayPlan& plan = script_.arrays[array];
-    if (!plan.per_pod && place.level != kJobLevel) return false;
+    if ((!plan.per_pod && place.level != kJobLevel) || !plan.ghosts.empty()) return false;
     const Range<Pod> pods =
         plan.per_pod ? shape.pods(place.level, shape.pod_of(place.first)) : Range<Pod>{Pod{0}, 1};
     const std::size_t workers = plan.per_pod ? shape.sizes.back() : shape.rank_count();
@@ -244,8 +256,11 @@ class Generator {
   // Returns the states that the superstep's boundary will set.
   std::vector<std::size_t> collectives(const Place& place) {
     std::vector<std::size_t> results;
-    for (const Source source :
-         {Source::kSum, Source::kMin, Source::kMax, Source::kGather, Source::kBroadcast}) {
+    std::vector sources{Source::kSum, Source::kMin, Source::kMax, Source::kGather,
+                        Source::kBroadcast};
+    if (script_.features.fetches)
+      sources.insert(sources.end(), {Source::kSumBefore, Source::kArgMax, Source::kSumEach});
+    for (const Source source : sources) {
       if (!random_.percent(collective_percent_)) continue;
       const std::size_t state = results.emplace_back(state_for(source, place.nesting));
       const Rank root = place.first + random_.below(ranks(place).count);

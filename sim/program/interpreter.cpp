@@ -22,14 +22,31 @@ Bits combine(core::Type type, Operation operation, Bits old, Bits value) {
   });
 }
 
-// `values` are in order of rank. Those of a sum are whole numbers, so 128 bits add them exactly.
+// They are whole numbers, so 128 bits add them exactly.
+Bits sum_of(const std::vector<Bits>& values) {
+  __int128 sum = 0;
+  for (const Bits value : values) sum += static_cast<__int128>(from_bits<double>(value));
+  return to_bits(static_cast<double>(sum));
+}
+
+// `values` are in order of rank.
 std::vector<Bits> reduce(Source source, const std::vector<Bits>& values) {
   if (source == Source::kMin) return {std::ranges::min(values, {}, from_bits<std::int64_t>)};
   if (source == Source::kMax) return {std::ranges::max(values, {}, from_bits<std::int64_t>)};
-  if (source != Source::kSum) return values;
-  __int128 sum = 0;
-  for (const Bits value : values) sum += static_cast<__int128>(from_bits<double>(value));
-  return {to_bits(static_cast<double>(sum))};
+  if (source == Source::kArgMax) {
+    std::map<Bits, std::set<Bits>> places;
+    for (std::size_t i = 0; i < values.size(); i += 2) places[values[i]].insert(values[i + 1]);
+    return {*places.rbegin()->second.begin()};
+  }
+  if (source == Source::kSumEach) {
+    std::array<std::vector<Bits>, kRowWidth> columns;
+    for (std::size_t i = 0; i < values.size(); ++i) columns[i % kRowWidth].push_back(values[i]);
+    std::vector<Bits> sums(kRowWidth);
+    std::ranges::transform(columns, sums.begin(), sum_of);
+    return sums;
+  }
+  return source == Source::kSum || source == Source::kSumBefore ? std::vector{sum_of(values)}
+                                                                : values;
 }
 
 template <class T>
@@ -79,9 +96,11 @@ std::size_t Interpreter::declare_state(Source source) {
 }
 
 Bits Interpreter::read(Rank reader, Cell cell) const {
-  const Member& owner = member(cell.owner);
-  if (reader == cell.owner) return owner.own[cell.slot];
-  return owner.tiers[index(shape_.level_between(reader, cell.owner))].seen[cell.slot];
+  return reader == cell.owner ? member(reader).own[cell.slot] : ghost(reader, cell);
+}
+
+Bits Interpreter::ghost(Rank reader, Cell cell) const {
+  return member(cell.owner).tiers[index(shape_.level_between(reader, cell.owner))].seen[cell.slot];
 }
 
 void Interpreter::take_view(Rank rank) {
@@ -93,8 +112,12 @@ void Interpreter::take_view(Rank rank) {
 }
 
 Bits Interpreter::look(Rank reader, Cell cell) const {
+  return reader == cell.owner ? read(reader, cell) : look_around(reader, cell);
+}
+
+Bits Interpreter::look_around(Rank reader, Cell cell) const {
   const std::optional<Early>& early = member(reader).early;
-  if (!early || reader == cell.owner) return read(reader, cell);
+  if (!early) return ghost(reader, cell);
   return early->seen->at(index(cell.owner))[index(shape_.level_between(reader, cell.owner))]
       .seen[cell.slot];
 }
@@ -201,12 +224,16 @@ void Interpreter::send(Level level, Rank rank) {
     for (const Letter& letter : sent.letters) {
       tier(letter.to, level).inbound.letters.push_back(letter);
     }
-    for (const auto& [state, values] : sent.gifts) append(gifts[state], values);
+    for (const auto& [state, values] : sent.gifts) {
+      if (sources_[state] == Source::kSumBefore)
+        tier(each, level).inbound.gifts[state] = gifts[state];
+      append(gifts[state], values);
+    }
     if (level == kJobLevel) append(output_, std::exchange(member(each).lines, {}));
   }
   for (const Rank each : group) {
     Tier& here = tier(each, level);
-    here.inbound.gifts = gifts;
+    here.inbound.gifts.insert(gifts.begin(), gifts.end());
     here.published = member(each).draft;
     apply(here.inbound.writes, here.published);
   }

@@ -27,11 +27,15 @@ class Interpreter {
   void move(Cell from, Cell to);
 
   Bits read(Rank reader, Cell cell) const;
+  Bits ghost(Rank reader,
+             Cell cell) const;  // as read(), but its own cells are as a pod-mate sees them
   void write(Rank writer, core::Operation operation, Cell cell, Bits value);
 
   // A rank's views. Before wait(), they show nothing of what its arrive() has landed further in.
   void take_view(Rank rank);
   Bits look(Rank reader, Cell cell) const;
+  Bits look_around(Rank reader,
+                   Cell cell) const;  // where a halo wraps, which may show its own cells
   Bits draft(Cell cell) const { return member(cell.owner).draft[cell.slot]; }
   void paint(Cell cell, Bits value, bool in_place);
 

@@ -25,6 +25,9 @@ class Player {
     }
     for (const Source source : script.states) states_.push_back(declare(source));
     if (script.mailbox != Access::kClosed) mailbox_ = job.mailbox<Bits>("mail", script.mailbox);
+    for (std::size_t array = 0; script.features.fetches && array < arrays_.size(); ++array) {
+      arrays_[array]->declare_lists(job, script.arrays[array]);
+    }
   }
 
   // `step` is null outside all loops.
@@ -33,11 +36,12 @@ class Player {
   }
 
  private:
-  using AnyState = std::variant<State<double>, State<std::int64_t>, List<Bits>>;
+  using AnyState = std::variant<State<double>, State<std::int64_t>, List<Bits>, List<double>>;
 
   AnyState declare(Source source) {
     const std::string name = fmt::format("s{}", states_.size());
-    if (source == Source::kSum) return job_.state<double>(name);
+    if (source == Source::kSumEach) return job_.list<double>(name);
+    if (source == Source::kSum || source == Source::kSumBefore) return job_.state<double>(name);
     if (source >= Source::kGather) return job_.list<Bits>(name);
     return job_.state<std::int64_t>(name);
   }
@@ -69,6 +73,15 @@ class Player {
            look.expected, step);
   }
 
+  void play(const op::Fetch& fetch, const Step* step) {
+    arrays_[fetch.array]->fetch(*step, fetch.cells);
+  }
+
+  void play(const op::ReadList& read, const Step* step) {
+    expect(read.of_ghosts ? "the ghosts of array" : "a fetch from array", read.array,
+           arrays_[read.array]->read_list(scope(step), read.of_ghosts), read.expected, step);
+  }
+
   void play(op::Paint paint, const Step* step) {
     paint.values = sightings_.in_place_of_tokens(std::move(paint.values));
     expect("a writable view of array", paint.array, arrays_[paint.array]->paint(*step, paint),
@@ -91,6 +104,21 @@ class Player {
         return each([&](Bits bits) { step->min(std::get<1>(state), bits); });
       case Source::kMax:
         return each([&](Bits bits) { step->max(std::get<1>(state), bits); });
+      case Source::kSumBefore:
+        return each(
+            [&](Bits bits) { step->sum_before(std::get<0>(state), from_bits<double>(bits)); });
+      case Source::kArgMax:
+        for (std::size_t i = 0; i < gift.values.size(); i += 2) {
+          step->arg_max(std::get<1>(state), gift.values[i], from_bits<Index>(gift.values[i + 1]));
+        }
+        return;
+      case Source::kSumEach:
+        for (std::size_t i = 0; i < gift.values.size(); i += kRowWidth) {
+          std::array<double, kRowWidth> row{};
+          std::memcpy(row.data(), &gift.values[i], sizeof row);
+          step->sum_each(std::get<3>(state), row);
+        }
+        return;
       case Source::kGather:
         return step->all_gather(std::get<2>(state), gift.values);
       case Source::kBroadcast:
@@ -105,6 +133,8 @@ class Player {
     const auto read = [&]<class Handle>(Handle handle) {
       if constexpr (std::is_same_v<Handle, List<Bits>>) {
         return scope(step).get(handle);
+      } else if constexpr (std::is_same_v<Handle, List<double>>) {
+        return scope(step).get(List<Bits>{handle.id});
       } else {
         return std::vector{to_bits(scope(step).get(handle))};
       }

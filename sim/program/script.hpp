@@ -61,6 +61,7 @@ struct ArrayPlan {
   bool per_pod = false;
   std::vector<Layout<3>> layouts;  // one, or one for each pod
   ArrayOptions options;
+  std::vector<std::vector<Point<3>>> ghosts;  // by rank, if it has any
 };
 
 struct Region {
@@ -76,7 +77,19 @@ struct TransferPlan {
 };
 
 // What sets a piece of private state. A sum is of doubles, and a min or max of 64-bit integers.
-enum class Source : std::uint8_t { kSum, kMin, kMax, kGather, kBroadcast, kOwn };
+enum class Source : std::uint8_t {
+  kSum,
+  kMin,
+  kMax,
+  kSumBefore,
+  kArgMax,
+  kGather,
+  kBroadcast,
+  kOwn,
+  kSumEach
+};
+
+inline constexpr std::size_t kRowWidth = 3;  // of kSumEach
 
 struct Cells {
   std::vector<Point<3>> points;
@@ -98,6 +111,18 @@ struct Look {
   std::vector<Bits> expected;
 };
 
+struct Fetch {
+  std::size_t array;
+  Cells cells;
+};
+
+// What the array's last fetch has delivered, or what its ghosts hold.
+struct ReadList {
+  std::size_t array;
+  bool of_ghosts;
+  std::vector<Bits> expected;
+};
+
 // Through a writable view.
 struct Paint {
   std::size_t array;
@@ -115,7 +140,7 @@ struct Write {
   std::vector<Bits> values;
 };
 
-// To a collective, or to the worker's own list.
+// To a collective, or to the worker's own list. For kArgMax, each value is followed by its place.
 struct Give {
   std::size_t state;
   std::vector<Bits> values;
@@ -176,9 +201,9 @@ struct Loop;
 
 }  // namespace op
 
-using Op = std::variant<op::Get, op::Look, op::Paint, op::Write, op::Give, op::Recall, op::Post,
-                        op::Collect, op::Print, op::Observe, op::Reconcile, op::Relayout,
-                        op::Locate, op::Store, op::Arrive, op::Wait, op::Loop>;
+using Op = std::variant<op::Get, op::Look, op::Fetch, op::ReadList, op::Paint, op::Write, op::Give,
+                        op::Recall, op::Post, op::Collect, op::Print, op::Observe, op::Reconcile,
+                        op::Relayout, op::Locate, op::Store, op::Arrive, op::Wait, op::Loop>;
 using Block = std::vector<Op>;
 
 struct op::Loop {
@@ -191,7 +216,8 @@ struct op::Loop {
 struct Features {
   bool observes = false;
   bool relayouts = false;
-  std::string store;  // for Zarr output. With none it writes no file
+  std::string store;     // for Zarr output. With none it writes no file
+  bool fetches = false;  // and has ghosts, periodic halos, scans, places and rows of sums
 };
 
 struct Script {

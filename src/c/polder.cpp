@@ -91,7 +91,8 @@ polder_array declare_array(const polder_array_spec& spec, bool per_pod,
     return widen(dimensions, layouts == nullptr ? spec.layout : layouts[pod]);
   };
   const polder::Halo halo{{spec.halo_before, spec.halo_before + dimensions},
-                          {spec.halo_after, spec.halo_after + dimensions}};
+                          {spec.halo_after, spec.halo_after + dimensions},
+                          std::vector<bool>(spec.periodic, spec.periodic + dimensions)};
   const polder::ArrayOptions options{halo, static_cast<polder::Access>(spec.access)};
   return {static_cast<std::uint32_t>(worker().declare_array(
       {spec.name, element_of(spec.element), dimensions, per_pod, layout_of, options}))};
@@ -109,6 +110,11 @@ std::vector<Box<3>> widen_all(polder_array array, std::span<const polder_box> bo
   std::vector<Box<3>> wide;
   for (const polder_box& box : boxes) wide.push_back(widen(info(array).dimensions, box));
   return wide;
+}
+
+// Copies, which are aligned and outlast the next call.
+std::vector<polder::Run<std::byte>> take_runs(polder_step step, polder_mailbox mailbox) {
+  return polder::Step(worker(), {id(step)}).receive_runs(polder::Mailbox<std::byte>{id(mailbox)});
 }
 
 [[noreturn]] void refuse(const polder_view& view, const std::int64_t* point) {
@@ -168,6 +174,14 @@ polder_mailbox polder_declare_mailbox(const char* name, polder_element element,
   const core::Element each = element_of(element);
   const auto mailbox = worker().declare_mailbox(name, each, static_cast<polder::Access>(access));
   return {static_cast<std::uint32_t>(mailbox), each.size};
+}
+
+polder_state polder_declare_ghosts(const char* name, polder_array array, const int64_t* points,
+                                   size_t count) noexcept {
+  const core::ArrayInfo about = info(array);
+  const core::StateId list = worker().declare_ghosts(
+      name, id(array), {points, count * about.dimensions}, {"polder_declare_ghosts"});
+  return {static_cast<std::uint32_t>(list), about.element.size};
 }
 
 void polder_declare_input(const char* path) noexcept { worker().declare_input(path); }
@@ -319,6 +333,30 @@ void polder_reduce(polder_step step, polder_state result, polder_operation opera
                   bytes_at(values, count * result.element_size));
 }
 
+void polder_reduce_each(polder_step step, polder_state list, polder_operation operation,
+                        const void* values, size_t count) noexcept {
+  worker().reduce_each(id(step), id(list), static_cast<core::Operation>(operation),
+                       bytes_at(values, count * list.element_size));
+}
+
+void polder_reduce_before(polder_step step, polder_state result, polder_operation operation,
+                          const void* values, size_t count) noexcept {
+  worker().reduce_before(id(step), id(result), static_cast<core::Operation>(operation),
+                         bytes_at(values, count * result.element_size));
+}
+
+void polder_find_place(polder_step step, polder_state result, polder_operation operation,
+                       polder_type type, const void* values, size_t count, int64_t first) noexcept {
+  const core::Element each = element_of({type, 1});
+  worker().find_place(id(step), id(result), static_cast<core::Operation>(operation), each.type,
+                      bytes_at(values, count * each.size), first);
+}
+
+void polder_fetch(polder_step step, polder_state list, polder_array array, const int64_t* points,
+                  size_t count) noexcept {
+  worker().fetch(id(step), id(list), id(array), {points, count * info(array).dimensions});
+}
+
 void polder_broadcast(polder_step step, polder_state result, const void* values, size_t count,
                       int root) noexcept {
   worker().broadcast(id(step), id(result), bytes_at(values, count * result.element_size), root);
@@ -337,14 +375,17 @@ void polder_send(polder_step step, polder_mailbox mailbox, int rank, const void*
 void polder_receive(polder_step step, polder_mailbox mailbox,
                     void (*handle)(int from, const void* value, void* context),
                     void* context) noexcept {
-  const core::Bytes bytes = worker().receive(id(step), id(mailbox));
-  const std::vector<std::byte> messages(bytes.begin(), bytes.end());  // outlasts the next call
-  std::vector<std::byte> value(mailbox.element_size);                 // aligned, unlike a message
-  for (std::size_t at = 0; at < messages.size(); at += sizeof(int) + value.size()) {
-    int from = 0;
-    std::memcpy(&from, &messages[at], sizeof from);
-    std::memcpy(value.data(), &messages[at + sizeof from], value.size());
-    handle(from, value.data(), context);
+  for (const auto& [from, bytes] : take_runs(step, mailbox)) {
+    for (std::size_t at = 0; at < bytes.size(); at += mailbox.element_size)
+      handle(from, &bytes[at], context);
+  }
+}
+
+void polder_receive_runs(polder_step step, polder_mailbox mailbox,
+                         void (*handle)(int from, const void* values, size_t count, void* context),
+                         void* context) noexcept {
+  for (const auto& [from, bytes] : take_runs(step, mailbox)) {
+    handle(from, bytes.data(), bytes.size() / mailbox.element_size, context);
   }
 }
 

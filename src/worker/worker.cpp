@@ -5,8 +5,10 @@
 #include <cmath>
 
 #include "model/environment.hpp"
+#include "model/reductions.hpp"
 #include "os/ipc/input_socket.hpp"
-#include "worker/rounds/unpack.hpp"
+#include "worker/rounds/message_runs.hpp"
+#include "worker/saves/old_messages.hpp"
 
 namespace polder::worker {
 namespace {
@@ -35,6 +37,17 @@ input_socket::Place place_in(const LoopStack& loops) {
   using enum input_socket::Place;
   if (loops.outside_loops()) return kOutsideLoops;
   return loops.reentering() ? kOnTheWayIn : kInSuperstep;
+}
+
+void check_collective(const LoopFrame& frame, const PrivateBytes& state, bool is_only_one) {
+  if (frame.phase != LoopFrame::Phase::kRunning) {
+    throw UsageError(
+        fmt::format("the collective into '{}' comes after arrive(). Move it before", state.name()));
+  }
+  if (is_only_one) return;
+  throw UsageError(fmt::format(
+      "two different collectives of one superstep go into '{}'. Give each its own state",
+      state.name()));
 }
 
 }  // namespace
@@ -157,6 +170,27 @@ MailboxId Worker::declare_mailbox(std::string_view name, core::Element element, 
   return declaration([&] { return catalog_.add_mailbox(name, element, access); });
 }
 
+StateId Worker::declare_ghosts(std::string_view name, ArrayId array, std::span<const Index> points,
+                               core::Site site) {
+  const StateId cells = declare_state(fmt::format("cells of '{}' in '{}'", name, info(array).name),
+                                      core::declared_element<std::byte>(), {});
+  const StateId list = declaration([&] { return catalog_.add_ghosts(name, array, cells); });
+  // A resume takes the cells from its save, so the program must not have others in mind.
+  const std::uint64_t given = mix(0, chars_in(std::as_bytes(points)));
+  const auto first = journalled({}, source_of_value(ValueKind::kState, index(cells)),
+                                [&] { return core::bytes_of(given); });
+  if (!first || !std::ranges::equal(*first, core::bytes_of(given))) {
+    fail(fmt::format(
+        "the points of ghosts '{}' have changed since the save that this worker starts from",
+        name));
+  }
+  for (core::Iteration at = open_loop(0, 1, site); at.step != StepId{};
+       at = end_superstep(at.step, core::Ending::kNext)) {
+    effect(at.step, [&](LoopFrame& frame) { request_fetch(frame, list, array, points); });
+  }
+  return list;
+}
+
 void Worker::declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) {
   const StateId state = declare_state(name, core::element_of<std::byte>(), {});
   catalog_[state].stand_for(std::move(keepsake));
@@ -226,6 +260,7 @@ void Worker::inherit(ArrayId array) {
 
 void Worker::inherit(StateId state) {
   running([&] {
+    changeable(state);
     if (!loops_.reentering()) supersteps_.inherit(state);
   });
 }
@@ -484,34 +519,96 @@ Bytes Worker::get_state(StepId step, StateId state) {
 
 void Worker::set_state(StepId step, StateId state, Bytes value, bool append) {
   effect(step, [&](LoopFrame&) {
-    std::string& bytes = catalog_[state].edit();
+    std::string& bytes = changeable(state).edit();
     bytes.replace(append ? bytes.size() : 0, std::string::npos, chars_in(value));
   });
 }
 
+PrivateBytes& Worker::changeable(StateId state) {
+  if (!catalog_.holds_ghosts(state)) return catalog_[state];
+  throw UsageError(fmt::format("'{}' holds ghosts, which only boundaries change. Use another list",
+                               catalog_[state].name()));
+}
+
 Collective& Worker::collective(LoopFrame& frame, StateId result, Collective::Kind kind, Rank root) {
-  const PrivateBytes& state = catalog_[result];
-  if (frame.phase != LoopFrame::Phase::kRunning) {
-    throw UsageError(
-        fmt::format("the collective into '{}' comes after arrive(). Move it before", state.name()));
-  }
+  const PrivateBytes& state = changeable(result);
   Collective& collective =
       frame.collectives.by_result.try_emplace(result, kind, state.element().type, root)
           .first->second;
-  if (collective.kind != kind || collective.root != root) {
-    throw UsageError(fmt::format(
-        "two different collectives of one superstep go into '{}'. Give each its own state",
-        state.name()));
-  }
+  check_collective(
+      frame, state,
+      collective.kind == kind && collective.root == root && !frame.requests.contains(result));
   return collective;
 }
 
+Request& Worker::request(LoopFrame& frame, StateId result, const Request::Terms& terms) {
+  Request& request = frame.requests.try_emplace(result, Request{terms}).first->second;
+  check_collective(frame, catalog_[result],
+                   request.terms == terms && !frame.collectives.by_result.contains(result));
+  return request;
+}
+
 void Worker::reduce(StepId step, StateId result, Operation operation, Bytes values) {
-  using Kind = Collective::Kind;
-  const Kind kind = operation == Operation::kMin   ? Kind::kMin
-                    : operation == Operation::kMax ? Kind::kMax
-                                                   : Kind::kSum;
-  effect(step, [&](LoopFrame& frame) { collective(frame, result, kind).reduce(values); });
+  effect(step, [&](LoopFrame& frame) {
+    collective(frame, result, reduction_of(operation)).reduce(values);
+  });
+}
+
+void Worker::reduce_each(StepId step, StateId result, Operation operation, Bytes values) {
+  effect(step, [&](LoopFrame& frame) {
+    const core::Type type = changeable(result).element().type;
+    const std::size_t width =
+        with_number_type(type, [&](auto zero) { return values.size() / sizeof zero; });
+    request(frame, result, {Request::Form::kEach, reduction_of(operation), type, width}).given +=
+        chars_in(values);
+  });
+}
+
+void Worker::reduce_before(StepId step, StateId result, Operation operation, Bytes values) {
+  effect(step, [&](LoopFrame& frame) {
+    Collective own =
+        reduce_rows(reduction_of(operation), changeable(result).element().type, 1, values);
+    std::string& given = request(frame, result, {Request::Form::kBefore, own.kind, own.type}).given;
+    merge_value(own, given);
+    given = std::move(own.value);
+  });
+}
+
+void Worker::find_place(StepId step, StateId result, Operation operation, core::Type type,
+                        Bytes values, Index first) {
+  effect(step, [&](LoopFrame& frame) {
+    const Collective::Kind kind = reduction_of(operation);
+    if (kind == Collective::Kind::kSum || changeable(result).element().type != core::Type::kInt64) {
+      throw UsageError(
+          "a place is that of a min or a max, and goes into a state of 64-bit integers");
+    }
+    if (first < 0 || first > Index{1} << 62)
+      throw UsageError(fmt::format("places must start between 0 and 2^62, not at {}", first));
+    Collective own = polder::find_place(kind, type, values, first);
+    std::string& given = request(frame, result, {Request::Form::kPlace, kind, type}).given;
+    merge_value(own, given);
+    given = std::move(own.value);
+  });
+}
+
+void Worker::fetch(StepId step, StateId result, ArrayId array, std::span<const Index> points) {
+  effect(step, [&](LoopFrame& frame) {
+    const PrivateBytes& list = changeable(result);
+    const core::Element& cell = catalog_[array].element();
+    if (list.element().type != cell.type || list.element().size != cell.size) {
+      throw UsageError(
+          fmt::format("a fetch from array '{}' needs a list of the same type, which '{}' is not",
+                      catalog_[array].name(), list.name()));
+    }
+    request_fetch(frame, result, array, points);
+  });
+}
+
+void Worker::request_fetch(LoopFrame& frame, StateId result, ArrayId array,
+                           std::span<const Index> points) {
+  require_in_group(catalog_[array], points, frame.level);
+  request(frame, result, {.form = Request::Form::kFetch, .array = array}).given +=
+      chars_in(std::as_bytes(points));
 }
 
 void Worker::broadcast(StepId step, StateId result, Bytes values, int root) {
@@ -544,13 +641,17 @@ void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
   });
 }
 
-Bytes Worker::receive(StepId step, MailboxId mailbox) {
+std::vector<core::Packet> Worker::receive(StepId step, MailboxId mailbox) {
+  if (auto old = running([&] { return old_messages::replay(loops_, catalog_, mailbox); })) {
+    return runs_by_sender(bytes_in(returned_ = std::move(*old)));
+  }
   const auto take = [&] {
-    returned_ = take_messages(catalog_[mailbox]);
+    returned_.clear();
+    returned_.swap(catalog_[mailbox].edit());  // so both keep their memory
     return bytes_in(returned_);
   };
-  return journalled(step, source_of_value(ValueKind::kMailbox, index(mailbox)), take)
-      .value_or(Bytes{});
+  const std::uint64_t source = source_of_value(ValueKind::kMailbox, index(mailbox));
+  return runs_by_sender(journalled(step, source, take).value_or(Bytes{}));
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {

@@ -32,6 +32,8 @@ class Worker : public core::Worker {
   core::StateId declare_state(std::string_view name, core::Element element, Bytes initial) override;
   core::MailboxId declare_mailbox(std::string_view name, core::Element element,
                                   Access access) override;
+  core::StateId declare_ghosts(std::string_view name, core::ArrayId array,
+                               std::span<const Index> points, core::Site site) override;
   void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
   void will_write(const std::string& folder, core::StateId writes) override;
@@ -89,10 +91,18 @@ class Worker : public core::Worker {
   Bytes get_state(core::StepId step, core::StateId state) override;
   void set_state(core::StepId step, core::StateId state, Bytes value, bool append) override;
   void reduce(core::StepId step, core::StateId result, Operation operation, Bytes values) override;
+  void reduce_each(core::StepId step, core::StateId result, Operation operation,
+                   Bytes values) override;
+  void reduce_before(core::StepId step, core::StateId result, Operation operation,
+                     Bytes values) override;
+  void find_place(core::StepId step, core::StateId result, Operation operation, core::Type type,
+                  Bytes values, Index first) override;
+  void fetch(core::StepId step, core::StateId result, core::ArrayId array,
+             std::span<const Index> points) override;
   void broadcast(core::StepId step, core::StateId result, Bytes values, int root) override;
   void all_gather(core::StepId step, core::StateId result, Bytes values) override;
   void send(core::StepId step, core::MailboxId mailbox, int rank, Bytes values) override;
-  Bytes receive(core::StepId step, core::MailboxId mailbox) override;
+  std::vector<core::Packet> receive(core::StepId step, core::MailboxId mailbox) override;
   Bytes observe(core::StepId step, const core::Observation& look, std::size_t size) override;
   Bytes observe_privately(core::StepId step, const core::Observation& look,
                           std::size_t size) override;
@@ -133,6 +143,10 @@ class Worker : public core::Worker {
   Rank to_rank(int rank) const;
   Collective& collective(LoopFrame& frame, core::StateId result, Collective::Kind kind,
                          Rank root = {});
+  Request& request(LoopFrame& frame, core::StateId result, const Request::Terms& terms);
+  void request_fetch(LoopFrame& frame, core::StateId result, core::ArrayId array,
+                     std::span<const Index> points);
+  PrivateBytes& changeable(core::StateId state);
 
   AgentConnection agent_;
   Catalog catalog_;

@@ -197,6 +197,18 @@ def test_pagerank(same_everywhere):
     assert [*map(float, last.split()[1::2])] == pytest.approx(exact[[0, pages // 2, -1]], rel=1e-6)
 
 
+def test_mesh(start_job):
+    nodes = np.arange(1009)
+    others = np.concatenate([nodes + 1, nodes - 1, nodes**2]) % len(nodes)
+    links = scipy.sparse.csc_matrix((np.ones(len(others)), (np.tile(nodes, 3), others)))
+    exact = scipy.sparse.linalg.spsolve(3.05 * scipy.sparse.identity(1009) - links, nodes % 17)
+    command = program("example-mesh"), len(nodes), 1500
+    result = start_job("--shape 2x2 --local 2 --protect off", *command).finish()
+    assert result.stdout == run(*command).stdout, result.stderr
+    words = result.stdout.split()
+    assert (int(words[1]), float(words[3])) == (exact.argmax(), pytest.approx(exact.max(), 1e-9))
+
+
 def test_particles(same_everywhere):
     count, steps = 5003, 2000
     y, x, speed_y, speed_x = (np.arange(count) % period / period for period in (101, 103, 107, 109))

@@ -107,6 +107,50 @@ static void tour_states(int64_t rank, int64_t ranks) {
   EXPECT(messages == (rank == 0 ? ranks : 0));
 }
 
+static void count_run(int from, const void* values, size_t count, void* runs) {
+  EXPECT(count == 2 && ((const int64_t*)values)[1] == from);
+  ++*(int64_t*)runs;
+}
+
+static void tour_lists(int64_t rank, int64_t ranks) {
+  const polder_array ring = polder_declare_array(&(polder_array_spec){.name = "ring",
+                                                                      .element = kWhole,
+                                                                      .dimensions = 1,
+                                                                      .layout.bounds.end = {ranks},
+                                                                      .halo_after = {1},
+                                                                      .access = POLDER_CLOSED,
+                                                                      .periodic = {1}});
+  const polder_state ghosts = polder_declare_ghosts("ghosts", ring, (int64_t[]){1}, 1);
+  const polder_state fetched = polder_declare_list("fetched", kWhole);
+  const polder_state row = polder_declare_list("row", kWhole);
+  const polder_state before = polder_declare_state("before", kWhole, NULL);
+  const polder_state place = polder_declare_state("place", kWhole, NULL);
+  const polder_mailbox mail = polder_declare_mailbox("runs", kWhole, POLDER_OPEN);
+  const int64_t pair[2] = {2, rank};
+  POLDER_FOR(step, 0, 1) {
+    const polder_view view = polder_take_view(step, ring, POLDER_WRITE, NULL, 0);
+    *(int64_t*)polder_cell(&view, &rank) = 10 + rank;
+    polder_fetch(step, fetched, ring, pair, 2);
+    polder_reduce_each(step, row, POLDER_MAX, pair, 2);
+    polder_reduce_before(step, before, POLDER_ADD, pair, 1);
+    polder_find_place(step, place, POLDER_MAX, POLDER_FLOAT, (float[]){(float)rank}, 1, 5 * rank);
+    polder_send(step, mail, 0, pair, 2);
+  }
+  int64_t got[2] = {0};
+  POLDER_FOR(step, 0, 1) {
+    EXPECT(polder_get(step, ghosts, got, 2) == 1 && got[0] == 11);
+    EXPECT(polder_get(step, fetched, got, 2) == 2 && got[0] == 12 && got[1] == 10 + rank);
+    EXPECT(polder_get(step, row, got, 2) == 2 && got[0] == 2 && got[1] == ranks - 1);
+    EXPECT(polder_get(step, before, got, 1) == 1 && got[0] == 2 * rank);
+    EXPECT(polder_get(step, place, got, 1) == 1 && got[0] == 5 * (ranks - 1));
+    const polder_view view = polder_take_view(step, ring, POLDER_READ, NULL, 0);
+    EXPECT(*(int64_t*)polder_cell(&view, (int64_t[]){rank + 1}) == 10 + (rank + 1) % ranks);
+  }
+  int64_t runs = 0;
+  polder_receive_runs(polder_job(), mail, count_run, &runs);
+  EXPECT(runs == (rank == 0 ? ranks : 0));
+}
+
 static void misuse(const char* which) {
   const polder_array cells = polder_declare_array(&(polder_array_spec){
       .name = "cells", .element = kWhole, .dimensions = 1, .layout.bounds.end = {8}});
@@ -124,6 +168,7 @@ int main(int argc, char** argv) {
   tour_arrays(polder_rank(), polder_group_size(0));
   tour_pods(polder_rank());
   tour_states(polder_rank(), polder_group_size(0));
+  tour_lists(polder_rank(), polder_group_size(0));
   if (argc > 1) misuse(argv[1]);
   polder_show_progress(3, 4, "stops", 1);
   if (polder_rank() == 0) polder_printf(polder_job(), "toured with %d", polder_group_size(0));

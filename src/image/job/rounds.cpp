@@ -100,11 +100,11 @@ void Rounds::send(int rank, std::string_view bytes) {
 
 void Rounds::receive(const std::function<void(std::string_view)>& take) {
   worker_.run_once([&] {
-    const std::string_view letters = chars_in(worker_.receive(step(), mailbox_));
-    std::string bytes;
-    for (std::size_t at = sizeof(int); at < letters.size(); at += sizeof(int) + 1)
-      bytes += letters[at];
-    take(bytes);
+    std::string joined;
+    for (const core::Packet& packet : worker_.receive(step(), mailbox_)) {
+      for (const core::Bytes run : packet.parts) joined += chars_in(run);
+    }
+    take(joined);
   });
 }
 

@@ -42,6 +42,11 @@ void add_outgoing(Traffic& traffic, const Route& route) {
   routes.insert(std::ranges::upper_bound(routes, route.peer, {}, &Route::peer), route);
 }
 
+// Level 0 has the form that old_messages.hpp reads.
+SpaceId mailbox_space(std::size_t number) {
+  return space_id(SpaceKind::kMailbox, number, Level{1});
+}
+
 }  // namespace
 
 SharedArray& Catalog::operator[](core::ArrayId id) { return find_declared(arrays_, id); }
@@ -68,27 +73,68 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
   record(fmt::format("array '{}'", spec.name), spec.name + array.signature());
   routed_.emplace_back(id);
   route_halo(array);
+  expect_halos(array);
   for (const Level level : shape_.levels()) {
     Traffic& traffic = traffic_[index(level)];
-    traffic.declared |= array.has_halo_at(level);
-    traffic.has_halos |= array.has_halo_at(level);
     traffic.undeclared |= array.open_at(level);
     if (array.open_at(level)) traffic.watched.insert(id);
   }
   return id;
 }
 
+void Catalog::expect_halos(const SharedArray& array) {
+  for (const Level level : shape_.levels()) {
+    traffic_[index(level)].declared |= array.has_halo_at(level);
+    traffic_[index(level)].has_halos |= array.has_halo_at(level);
+  }
+  traffic_with(self_).has_own_halos |= array.may_show_own_cells();
+}
+
 void Catalog::route_halo(SharedArray& array) {
   const Box3 own = array.tile().format().tile;
-  const auto traffic_with = [&](Rank peer) -> Traffic& {
-    return traffic_[index(shape_.level_between(self_, peer))];
-  };
-  for (const auto& [peer, box] : array.shares(array.with_halo(own))) {
-    if (peer != self_) add_incoming(traffic_with(peer), {array.id(), box, peer, true});
+  for (const Point3& wrap : array.wraps()) {
+    const Point3 back = minus({}, wrap);
+    const auto is_halo = [&](Rank peer) { return peer != self_ || wrap != Point3{}; };
+    for (const auto& [peer, box] : array.shares(shifted(array.with_halo(own), back))) {
+      if (is_halo(peer))
+        add_incoming(traffic_with(peer), {array.id(), shifted(box, wrap), peer, true});
+    }
+    for (const auto& [peer, ignored] : array.shares(shifted(array.seen_from(own), wrap))) {
+      const Box3 box = intersection(own, shifted(array.with_halo(array.tile_of(peer)), back));
+      if (is_halo(peer)) add_outgoing(traffic_with(peer), {array.id(), box, peer, true});
+    }
   }
-  for (const auto& [peer, ignored] : array.shares(array.seen_from(own))) {
-    const Box3 box = intersection(own, array.with_halo(array.tile_of(peer)));
-    if (peer != self_) add_outgoing(traffic_with(peer), {array.id(), box, peer, true});
+}
+
+core::StateId Catalog::add_ghosts(std::string_view name, core::ArrayId id,
+                                  core::StateId saved_cells) {
+  SharedArray& array = (*this)[id];
+  const core::StateId list = add_state(name, array.element(), {});
+  ghosts_[list] = {id, saved_cells};
+  routed_.emplace_back(list);
+  array.add_ghosts();
+  expect_halos(array);
+  for (const auto& routed : routed_) {
+    if (const auto* transfer = std::get_if<Transfer>(&routed)) expect(*transfer);
+  }
+  return list;
+}
+
+void Catalog::connect_ghosts(core::StateId list, const CellLists& cells) {
+  (*this)[ghosts_.at(list).saved_cells].edit() = encode(cells).header;
+  route_anew();
+}
+
+void Catalog::route_ghosts(core::StateId list) {
+  auto& [array, saved_cells, cells] = ghosts_.at(list);
+  const Bytes saved = (*this)[saved_cells].bytes();
+  if (saved.empty()) return;
+  cells = decode<CellLists>(chars_in(saved));
+  for (const auto& [owner, offsets] : cells.wanted) {
+    add_incoming(traffic_with(owner), {array, {}, owner, true, list, offsets});
+  }
+  for (const auto& [reader, offsets] : cells.shown) {
+    add_outgoing(traffic_with(reader), {array, {}, reader, true, list, offsets});
   }
 }
 
@@ -133,7 +179,14 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
                                  describe(to.box, target.dimensions())));
   }
   record(what, fmt::format("{} {} {}", index(level), signature_of(from), signature_of(to)));
+  expect(transfer);
+  routed_.emplace_back(transfer);
+  route(transfer);
+}
 
+void Catalog::expect(const Transfer& transfer) {
+  const auto& [level, from, to] = transfer;
+  const SharedArray& target = (*this)[to.array];
   Traffic& traffic = traffic_[index(level)];
   traffic.declared = true;
   if (target.open_at(level) || target.has_halo_at(level)) {
@@ -142,8 +195,6 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
   }
   const Level pod_level = shape_.pod_level();
   traffic.transfers_show_inside |= target.open_at(pod_level) || target.has_halo_at(pod_level);
-  routed_.emplace_back(transfer);
-  route(transfer);
 }
 
 std::string Catalog::name_of(const Transfer& transfer) {
@@ -201,16 +252,21 @@ std::vector<Tile> Catalog::relayout(std::span<const Relayout> changes) {
   ++relayout_count_;
   std::vector<Tile> old;
   for (const Relayout& change : changes) old.push_back((*this)[change.array].relayout(change));
+  route_anew();
+  return old;
+}
+
+void Catalog::route_anew() {
   for (Traffic& traffic : traffic_) {
     traffic.outgoing.clear();
     traffic.incoming.clear();
     traffic.sources.clear();
   }
   for (const auto& routed : routed_) {
-    const auto* transfer = std::get_if<Transfer>(&routed);
-    transfer ? route(*transfer) : route_halo((*this)[std::get<core::ArrayId>(routed)]);
+    if (const auto* array = std::get_if<core::ArrayId>(&routed)) route_halo((*this)[*array]);
+    if (const auto* transfer = std::get_if<Transfer>(&routed)) route(*transfer);
+    if (const auto* list = std::get_if<core::StateId>(&routed)) route_ghosts(*list);
   }
-  return old;
 }
 
 std::string Catalog::save_layouts() const {
@@ -262,7 +318,7 @@ void Catalog::save(Snapshot& state, Allocator& allocator) {
     state[space_id(SpaceKind::kState, i)] = states_[i].snapshot(allocator);
   }
   for (std::size_t i = 0; i < mailboxes_.size(); ++i) {
-    state[space_id(SpaceKind::kMailbox, i)] = mailboxes_[i].snapshot(allocator);
+    state[mailbox_space(i)] = mailboxes_[i].snapshot(allocator);
   }
 }
 
@@ -274,8 +330,9 @@ void Catalog::restore(Snapshot& state) {
     states_[i].restore(std::move(state[space_id(SpaceKind::kState, i)]));
   }
   for (std::size_t i = 0; i < mailboxes_.size(); ++i) {
-    mailboxes_[i].restore(std::move(state[space_id(SpaceKind::kMailbox, i)]));
+    mailboxes_[i].restore(std::move(state[mailbox_space(i)]));
   }
+  if (!ghosts_.empty()) route_anew();
 }
 
 }  // namespace polder::worker

@@ -4,6 +4,7 @@
 #include <deque>
 #include <variant>
 
+#include "worker/arrays/cell_lists.hpp"
 #include "worker/arrays/id_set.hpp"
 #include "worker/arrays/private_bytes.hpp"
 #include "worker/arrays/shared_array.hpp"
@@ -16,12 +17,19 @@ struct Route {
   Box3 box;  // in this worker's tile or halo
   Rank peer{};
   bool halo = false;
+
+  // Ghosts are a halo that has a list of cells in place of a box, and lands in private state.
+  core::StateId ghosts{};
+  std::span<const std::uint64_t> offsets;  // in the tile, or at the other end in that state
+
+  bool is_of_ghosts() const { return ghosts != core::StateId{}; }
 };
 
 // What one level's rounds carry. The flags are the same on every worker.
 struct Traffic {
   bool declared = false;  // there are halos or transfers
   bool has_halos = false;
+  bool has_own_halos = false;          // a worker may be its own neighbour
   bool undeclared = false;             // there are open arrays or mailboxes
   IdSet<core::ArrayId> watched;        // arrays that others see, and that this level may write to
   bool transfers_show = false;         // a transfer lands in a watched array
@@ -62,6 +70,11 @@ class Catalog {
   void describe_next_element(std::string description) { next_element_ = std::move(description); }
   void add_input(const std::string& path);
 
+  // The first fetch into the list tells which cells its ghosts are.
+  core::StateId add_ghosts(std::string_view name, core::ArrayId array, core::StateId saved_cells);
+  bool holds_ghosts(core::StateId list) const { return ghosts_.contains(list); }
+  void connect_ghosts(core::StateId list, const CellLists& cells);
+
   Relayout plan_relayout(core::ArrayId id, Level level, const core::LayoutOfPod& layout);
   // Returns the arrays' old tiles. The new ones are all zeros.
   std::vector<Tile> relayout(std::span<const Relayout> changes);
@@ -92,8 +105,19 @@ class Catalog {
     core::TransferEnd to;
   };
 
+  struct Ghosts {
+    core::ArrayId array{};
+    core::StateId saved_cells{};
+    CellLists cells;
+  };
+
   void record(std::string what, std::string_view details);
+  void expect_halos(const SharedArray& array);
+  void expect(const Transfer& transfer);
+  void route_anew();
+  Traffic& traffic_with(Rank peer) { return traffic_[index(shape_.level_between(self_, peer))]; }
   void route_halo(SharedArray& array);
+  void route_ghosts(core::StateId list);
   void route(const Transfer& transfer);
   std::vector<Route> route_end(const Transfer& transfer, const core::TransferEnd& near,
                                const core::TransferEnd& far);
@@ -108,7 +132,8 @@ class Catalog {
   std::vector<PrivateBytes> mailboxes_;
   std::vector<Access> mailbox_access_;
   std::vector<Traffic> traffic_;
-  std::vector<std::variant<core::ArrayId, Transfer>> routed_;  // as declared
+  std::vector<std::variant<core::ArrayId, Transfer, core::StateId>> routed_;  // as declared
+  std::map<core::StateId, Ghosts> ghosts_;
   std::uint64_t relayout_count_ = 0;
   std::vector<Declaration> declarations_;
   std::uint64_t fingerprint_ = 0;

@@ -23,6 +23,13 @@ Point3 halo_widths(const std::vector<Index>& given, std::size_t dimensions) {
   return widths;
 }
 
+Point3 periodic_dimensions(const std::vector<bool>& given, std::size_t dimensions) {
+  if (given.size() > 1 && given.size() != dimensions) {
+    throw UsageError("`periodic` needs one entry for each dimension, or one for all");
+  }
+  return halo_widths({given.begin(), given.end()}, dimensions);
+}
+
 std::span<const std::uint32_t> sizes_of_owners(const Shape& shape, bool per_pod) {
   return std::span(shape.sizes).last(per_pod ? 1 : shape.depth());
 }
@@ -59,7 +66,26 @@ SharedArray::SharedArray(core::ArrayId id, const core::ArraySpec& spec, const Sh
       signature_(fmt::format("{} {} {} {} {}", index(element_.type), element_.size, per_pod_,
                              index(access_), describe(Box3{before_, after_}, 3))),
       distributions_(distribute(spec, shape, signature_)),
-      tile_(make_format(self), element_.type) {}
+      periodic_(periodic_dimensions(spec.options.halo.periodic, dimensions_)),
+      tile_(make_format(self), element_.type) {
+  if (periodic_ != Point3{}) signature_ += " periodic " + describe(periodic_, 3);
+  for (std::size_t d = 0; d < 3 && !bounds().empty(); ++d) {
+    if (periodic_[d] == 0 || std::max(before_[d], after_[d]) <= bounds().extent(d)) continue;
+    throw UsageError("a periodic halo cannot be wider than the array");
+  }
+}
+
+std::vector<Point3> SharedArray::wraps() const {
+  std::vector<Point3> found;
+  const Point3 extents = minus(bounds().end, bounds().begin);
+  const Box3 turns = grown({{0, 0, 0}, {1, 1, 1}}, periodic_, periodic_);
+  for_each_row(turns, [&](Point3 turn) {
+    for (; turn[2] < turns.end[2]; ++turn[2]) {
+      found.emplace_back(turn[0] * extents[0], turn[1] * extents[1], turn[2] * extents[2]);
+    }
+  });
+  return found;
+}
 
 void SharedArray::inherit(Chain chain) {
   tile_.restore(std::move(chain));
@@ -79,7 +105,8 @@ bool SharedArray::open_at(Level level) const {
 }
 
 bool SharedArray::has_halo_at(Level level) const {
-  return (before_ != Point3{} || after_ != Point3{}) && (!per_pod_ || level == shape_.pod_level());
+  return (before_ != Point3{} || after_ != Point3{} || has_ghosts_) &&
+         (!per_pod_ || level == shape_.pod_level());
 }
 
 std::vector<SharedArray::Share> SharedArray::shares(Pod pod, const Box3& box) const {
@@ -124,6 +151,7 @@ Relayout SharedArray::plan_relayout(Level level, const core::LayoutOfPod& layout
   if (!per_pod_ && level != kJobLevel) {
     throw UsageError("it is a job array, so do that in a superstep of the job");
   }
+  if (has_ghosts_) throw UsageError("it has ghosts. Use fetch() for an array whose cuts move");
   Relayout change{id_, level};
   for (const Pod pod : per_pod_ ? shape_.pods(level, pod_) : Range<Pod>{Pod{0}, 1}) {
     Layout<3> given = layout(static_cast<int>(pod));

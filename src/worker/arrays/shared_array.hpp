@@ -34,6 +34,9 @@ class SharedArray {
 
   bool open_at(Level level) const;
   bool has_halo_at(Level level) const;
+  bool may_show_own_cells() const { return has_ghosts_ || periodic_ != Point3{}; }  // in a halo
+  std::vector<Point3> wraps() const;  // from a cell to each place where a halo may show it
+  void add_ghosts() { has_ghosts_ = true; }
   Box3 with_halo(const Box3& tile) const { return grown(tile, before_, after_); }
   Box3 seen_from(const Box3& tile) const { return grown(tile, after_, before_); }
 
@@ -110,6 +113,8 @@ class SharedArray {
   Pod pod_;
   std::string signature_;
   std::vector<Distribution> distributions_;
+  Point3 periodic_;  // 0 for a dimension that is not periodic, and else 1
+  bool has_ghosts_ = false;
   std::optional<Relayout> relayouts_;
   Tile tile_;
 

@@ -17,8 +17,9 @@ namespace polder::worker {
 enum class ValueKind : std::uint8_t {
   kArray,
   kState = 2,
-  kMailbox,
-  kVariables = 9,
+  kOldMessages,
+  kMailbox = 8,
+  kVariables,
   kSight,
   kWait,  // no value: the superstep has taken a view, and now passes a boundary
   kExit,

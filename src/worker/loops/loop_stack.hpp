@@ -9,6 +9,7 @@
 #include "model/collectives.hpp"
 #include "model/snapshot.hpp"
 #include "worker/arrays/layouts.hpp"
+#include "worker/collectives/requests.hpp"
 #include "worker/loops/exit_budget.hpp"
 #include "worker/loops/journal.hpp"
 
@@ -35,6 +36,7 @@ struct LoopFrame {
   bool has_ended() const { return number == count; }
 
   core::StepId id{};
+  Requests requests;                   // a save holds them in a space of their own
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
   std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
   std::size_t sights_before = 0;       // that outer journals had by then

@@ -103,6 +103,9 @@ void SaveFootprint::end() {
       if (is_comparable(catalog_, state))
         note("state", state.name(), state.element(), {bytes_in(collective.result())});
     }
+    for (const auto& [id, request] : frame.requests) {
+      note("state", catalog_[id].name(), catalog_[id].element(), {bytes_in(request.given)});
+    }
   }
   is_open_ = false;
   if (const std::optional<Stored> first = std::exchange(expected_, {})) {

@@ -9,7 +9,9 @@
 #include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
 #include "worker/loops/output_marks.hpp"
+#include "worker/saves/control_spaces.hpp"
 #include "worker/saves/format_1.hpp"
+#include "worker/saves/old_messages.hpp"
 
 namespace polder::worker {
 namespace {
@@ -199,10 +201,13 @@ void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
   if (!frame.relayouts.empty()) {
     throw UsageError("a boundary that changes a layout cannot be split. Leave out arrive()");
   }
+  if (has_fetch(frame.requests)) {
+    throw UsageError("a boundary that delivers a fetch cannot be split. Leave out arrive()");
+  }
   footprint_.end_before_arriving(frame.level);
   complete_splits(frame.level);
   using Views = Boundaries::Views;
-  boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt,
+  boundaries_.arrive(frame.level, claim(frame), frame.collectives, frame.requests, excerpt,
                      &frame == &loops_.innermost() ? Views::kStayOpen : Views::kEnd);
   frame.phase = Phase::kArrived;
 }
@@ -221,11 +226,12 @@ void Supersteps::wait(LoopFrame& frame) {
   complete_splits(frame.level, &frame);
   const std::string& doing = claim(frame);
   if (frame.phase == Phase::kArrived) {
-    boundaries_.wait(frame.level, doing);
+    boundaries_.wait(frame.level, doing, frame.requests);
   } else {
-    boundaries_.pass(frame.level, doing, std::move(frame.collectives));
+    boundaries_.pass(frame.level, doing, std::move(frame.collectives), frame.requests);
   }
   frame.collectives = {};
+  frame.requests.clear();
   frame.phase = Phase::kPassed;
   if (!frame.relayouts.empty()) relayout(frame, doing);
 }
@@ -271,6 +277,10 @@ const std::string& Supersteps::claim(const LoopFrame& frame) {
   claim_.append(" of ").append(frame.site);
   for (const auto& [state, collective] : frame.collectives.by_result) {
     claim_ += fmt::format(", with {} into '{}'", name_of(collective), catalog_[state].name());
+  }
+  for (const auto& [state, request] : frame.requests) {
+    claim_ +=
+        fmt::format(", with {} into '{}'", describe(request, catalog_), catalog_[state].name());
   }
   for (const Relayout& change : frame.relayouts) {
     claim_ += fmt::format(", with the layout {:08x} for '{}'",
@@ -329,6 +339,7 @@ void Supersteps::save(const SavePoint& point) {
     state[space_id(SpaceKind::kSight, number)] = loops_.sights()[number];
   }
   binding_space_.save(state, agent_.allocator());
+  save_requests(state);
   Encoder control;
   // As in Control.
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
@@ -343,6 +354,25 @@ void Supersteps::save(const SavePoint& point) {
   agent_.stand_still_if_told(boundaries_.position());
 }
 
+// By the depth of their frames.
+void Supersteps::save_requests(Snapshot& state) {
+  std::map<std::uint64_t, Requests> waiting;
+  for (std::size_t depth = 0; depth < loops_.frames().size(); ++depth) {
+    const Requests& requests = loops_.frames()[depth].requests;
+    if (!requests.empty()) waiting[depth] = requests;
+  }
+  if (waiting.empty()) return;
+  store_string(state[space_id(ControlSpace::kRequests)], encode(waiting).header,
+               agent_.allocator());
+}
+
+void Supersteps::restore_requests() {
+  const auto space = saved_state_.find(space_id(ControlSpace::kRequests));
+  if (space == saved_state_.end()) return;
+  auto waiting = decode<std::map<std::uint64_t, Requests>>(load_string(space->second));
+  for (auto& [depth, requests] : waiting) loops_.frames()[depth].requests = std::move(requests);
+}
+
 void Supersteps::restore() {
   const ScopedTimer stopwatch(agent_.spent().restoring);
   const std::size_t declared = catalog_.declarations().size();
@@ -351,6 +381,8 @@ void Supersteps::restore() {
                                  saved_control_.declarations[declared].what));
   }
   catalog_.restore(saved_state_);
+  old_messages::restore(catalog_, saved_state_);
+  restore_requests();
   boundaries_.restore(std::move(saved_control_.boundaries), saved_state_);
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
     loops_.sights()[number] = std::move(saved_state_[space_id(SpaceKind::kSight, number)]);

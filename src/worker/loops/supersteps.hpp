@@ -68,7 +68,9 @@ class Supersteps {
   void refuse_stray_writes();
   void prepare_save();
   void save(const SavePoint& point);
+  void save_requests(Snapshot& state);
   void restore();
+  void restore_requests();
   void advise();
 
   AgentConnection& agent_;

@@ -22,6 +22,8 @@ void show(const Position& position) {
 // need a second round, which the others must then take too.
 constexpr core::StateId kSomeMemberSplits{};
 
+bool no_route(const Route&) { return false; }
+
 }  // namespace
 
 Boundaries::Boundaries(AgentConnection& agent, Catalog& catalog)
@@ -36,19 +38,20 @@ Boundaries::Boundaries(AgentConnection& agent, Catalog& catalog)
   control_.published.resize(depth);
 }
 
-void Boundaries::pass(Level level, const std::string& doing, Collectives collectives) {
+void Boundaries::pass(Level level, const std::string& doing, Collectives collectives,
+                      const Requests& requests) {
   has_passed_ = true;
   commit_views();
   pass_inner_outward(level, doing);
-  send_outward(level, doing, std::move(collectives));
-  receive_outward(level, doing, false);
+  send_outward(level, doing, std::move(collectives), requests);
+  receive_outward(level, doing, false, requests);
   pass_inward(doing);
   publisher_.reveal_popular();
 }
 
 // Sibling groups may differ in whether they split, so only the inner rounds' claims say so.
 void Boundaries::arrive(Level level, const std::string& doing, Collectives collectives,
-                        const Excerpt& excerpt, Views views) {
+                        const Requests& requests, const Excerpt& excerpt, Views views) {
   const bool in_pod = level == agent_.shape().pod_level();
   const bool keeps_views = in_pod || views == Views::kStayOpen;
   splits_pod_ = keeps_views;
@@ -59,7 +62,7 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   }
   lands_early_ = keeps_views && !in_pod;
   if (!in_pod) pass_inner_outward(level, "arriving early, " + doing);
-  send_outward(level, doing, std::move(collectives), excerpt);
+  send_outward(level, doing, std::move(collectives), requests, excerpt);
   if (has_peers(level)) {
     for (const core::ArrayId id : catalog_.traffic(level).watched) {
       SharedArray& array = catalog_[id];
@@ -78,10 +81,10 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   }
 }
 
-void Boundaries::wait(Level level, const std::string& doing) {
+void Boundaries::wait(Level level, const std::string& doing, const Requests& requests) {
   commit_views();
   pass_inner_outward(level, doing);
-  receive_outward(level, doing, true);
+  receive_outward(level, doing, true, requests);
   pass_inward(doing);
   splits_pod_ = false;
   publisher_.reveal_popular();
@@ -89,7 +92,7 @@ void Boundaries::wait(Level level, const std::string& doing) {
 
 void Boundaries::pass_last(const std::string& doing) {
   pass_inner_outward(kJobLevel, doing);
-  send_outward(kJobLevel, doing, {}, {}, true);
+  send_outward(kJobLevel, doing, {}, {}, {}, true);
   receive(kJobLevel, doing);
 }
 
@@ -108,7 +111,6 @@ void Boundaries::relayout(Level level, const std::string& doing,
     const auto inner = static_cast<Level>(at);
     if (!has_peers(inner)) continue;
     Batch batch = control_.outbox.take(inner);
-    const auto no_route = [](const Route&) { return false; };
     send(inner, doing, {.wrote = true}, {no_route, std::move(batch.records)}, false);
     receive(inner, doing);
   }
@@ -184,9 +186,12 @@ void Boundaries::pass_inward(const std::string& doing) {
 }
 
 void Boundaries::send_outward(Level level, const std::string& doing, Collectives collectives,
-                              const Excerpt& excerpt, bool last) {
-  const bool closed = may_close(level) && collectives.by_result.empty() && !last;
+                              const Requests& requests, const Excerpt& excerpt, bool last) {
+  const bool closed =
+      may_close(level) && collectives.by_result.empty() && requests.empty() && !last;
   Batch batch = control_.outbox.take(level);
+  contribute(requests, 0, agent_.rank(), collectives);
+  fetches_.ask(requests, batch.records);
   auto& changed = control_.changed[index(level)];
   const auto carries = [&](const Route& route) {
     if (last) return false;  // nobody reads after it
@@ -203,14 +208,35 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   changed.clear();
 }
 
-void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split) {
+void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split,
+                                 const Requests& requests) {
   const std::optional<Tally> total = receive(level, doing);
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
-      if (state != kSomeMemberSplits) write_result(*total, state, catalog_[state].edit());
+      if (state == kSomeMemberSplits || requests.contains(state)) continue;
+      write_result(*total, state, catalog_[state].edit());
     }
+    take_results(requests, 0, agent_.rank(), total->collectives, catalog_);
   }
+  show_writes(level, doing, total, was_split ? &frozen : nullptr);
+  if (!requests.empty()) finish_requests(level, doing, requests, was_split ? &frozen : nullptr);
+}
+
+void Boundaries::finish_requests(Level level, const std::string& doing, const Requests& requests,
+                                 FrozenTiles* frozen) {
+  for (std::size_t round = 1; round < rounds_for(requests); ++round) {
+    Tally tally;
+    contribute(requests, round, agent_.rank(), tally.collectives);
+    send(level, doing, std::move(tally), {no_route, fetches_.answer(), frozen}, false);
+    const std::optional<Tally> total = receive(level, doing);
+    take_results(requests, round, agent_.rank(), total.value().collectives, catalog_);
+    fetches_.finish();
+  }
+}
+
+void Boundaries::show_writes(Level level, const std::string& doing,
+                             const std::optional<Tally>& total, FrozenTiles* frozen) {
   const bool wrote = total && total->wrote;
   if (wrote || catalog_.traffic(level).transfers_show_inside) changed_at_ = level;
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
@@ -218,11 +244,11 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   // What the others have just been shown lacks this boundary's writes.
   const bool some_split = total && total->collectives.by_result.contains(kSomeMemberSplits);
   if (!publishes_with_rounds(level) && !some_split && !catalog_.traffic(level).has_halos) return;
-  if (!was_split) return show_changes(level, doing);
+  if (frozen == nullptr) return show_changes(level, doing);
   const auto carries = [&](const Route& route) {
     return route.halo && written_.contains(route.array);
   };
-  send(level, doing, {}, {carries, {}, &frozen}, may_close(level));
+  send(level, doing, {}, {carries, {}, frozen}, may_close(level));
   receive(level, doing);
 }
 
@@ -294,7 +320,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_,
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, written_,
          lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "worker/arrays/publisher.hpp"
+#include "worker/collectives/fetches.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
@@ -26,10 +27,11 @@ class Boundaries {
 
   // `doing` is the claim, which all members must share. The three give the collectives' results to
   // their states.
-  void pass(Level level, const std::string& doing, Collectives collectives);
+  void pass(Level level, const std::string& doing, Collectives collectives,
+            const Requests& requests = {});
   void arrive(Level level, const std::string& doing, Collectives collectives,
-              const Excerpt& excerpt, Views views);
-  void wait(Level level, const std::string& doing);
+              const Requests& requests, const Excerpt& excerpt, Views views);
+  void wait(Level level, const std::string& doing, const Requests& requests);
   void pass_last(const std::string& doing);
   void hold_transfers(bool holds) { holds_transfers_ = holds; }
 
@@ -78,14 +80,21 @@ class Boundaries {
   void pass_inner_outward(Level level, const std::string& doing);
   void pass_inward(const std::string& doing);
   void send_outward(Level level, const std::string& doing, Collectives collectives,
-                    const Excerpt& excerpt = {}, bool last = false);
-  void receive_outward(Level level, const std::string& doing, bool was_split);
+                    const Requests& requests = {}, const Excerpt& excerpt = {}, bool last = false);
+  void receive_outward(Level level, const std::string& doing, bool was_split,
+                       const Requests& requests = {});
+  void show_writes(Level level, const std::string& doing, const std::optional<Tally>& total,
+                   FrozenTiles* frozen);
+  void finish_requests(Level level, const std::string& doing, const Requests& requests,
+                       FrozenTiles* frozen);
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
   bool publishes_with_rounds(Level level) const;
   bool may_close(Level level) const;
-  bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
+  bool has_peers(Level level) const {
+    return agent_.shape().sizes[index(level)] > 1 || catalog_.traffic(level).has_own_halos;
+  }
 
   std::optional<Tally> receive(Level level, const std::string& doing);  // an open round's total
 
@@ -94,6 +103,7 @@ class Boundaries {
   Publisher publisher_{agent_, catalog_};
   ParcelPacker packer_{catalog_, agent_.allocator()};
   RoundCarrier carrier_{agent_};
+  Fetches fetches_{catalog_, agent_.allocator()};
   Control control_;
   std::vector<InFlight> in_flight_;
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown

@@ -14,14 +14,16 @@ namespace polder::worker {
 enum class RecordKind : std::uint8_t {
   kSpan,
   kMessages,
-  kCells  // each is a CellOffset and one value
+  kCells,     // each is a CellOffset and one value
+  kQuestion,  // of a fetch: offsets in the tile
+  kAnswer     // the values there
 };
 
 // Comes before the values of each record, in an outbox and in a parcel.
 struct WriteHeader {
   std::uint64_t offset = 0;  // of a span, in the owner's tile
   std::uint32_t size = 0;    // of the values, in bytes
-  std::uint16_t target = 0;  // an array or a mailbox
+  std::uint16_t target = 0;  // an array, a mailbox, or the list of a fetch
   Operation operation{};
   RecordKind kind{};
 };

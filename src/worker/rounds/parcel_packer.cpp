@@ -20,18 +20,22 @@ void for_each_part(const Route& route, const Excerpt& excerpt, auto visit) {
   visit(Box3{});
 }
 
-void pack_box(SharedArray& array, const Box3& box, FrozenTiles* frozen, Allocator& allocator,
-              BlobWriter& writer) {
-  const TileFormat& format = array.tile().format();
+// `box` is the route's own, or a part of it.
+void pack_cells(SharedArray& array, const Route& route, const Box3& box, FrozenTiles* frozen,
+                Allocator& allocator, BlobWriter& writer) {
+  const auto for_each_span = [&](auto visit) {
+    array.tile().format().for_each_span(box, visit);
+    for (const std::uint64_t offset : route.offsets) visit(offset, array.element().size);
+  };
   if (frozen != nullptr) {
     const Chain& chain = frozen->at(array.id()).snapshot(allocator);
-    format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+    for_each_span([&](std::uint64_t offset, std::uint64_t size) {
       writer.produce(size, [&](auto done, auto part) { read_chain(chain, offset + done, part); });
     });
     return;
   }
   const std::byte* cells = array.tile().newest();
-  format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+  for_each_span([&](std::uint64_t offset, std::uint64_t size) {
     writer.write({cells + offset, size});
   });
 }
@@ -42,11 +46,11 @@ void walk_routes(Catalog& catalog, Routes routes, const Cargo& cargo, auto on_by
     SharedArray& array = catalog[route.array];
     const Presence presence = presence_of(route, cargo);
     on_bytes(core::bytes_of(presence));
-    if (presence == Presence::kWhole) on_box(array, route.box);
+    if (presence == Presence::kWhole) on_box(array, route, route.box);
     if (presence != Presence::kInParts) continue;
     for_each_part(route, cargo.excerpt, [&](const Box3& part) {
       on_bytes(core::bytes_of(shifted(part, minus({}, route.box.begin))));
-      if (!part.empty()) on_box(array, part);
+      if (!part.empty()) on_box(array, route, part);
     });
   }
 }
@@ -55,7 +59,9 @@ std::size_t route_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
   std::size_t size = 0;
   walk_routes(
       catalog, routes, cargo, [&](Bytes bytes) { size += bytes.size(); },
-      [&](SharedArray& array, const Box3& box) { size += box.size() * array.element().size; });
+      [&](SharedArray& array, const Route& route, const Box3& box) {
+        size += (box.size() + route.offsets.size()) * array.element().size;
+      });
   return size;
 }
 
@@ -90,8 +96,8 @@ void ParcelPacker::write_head(const Plan& plan, BlobWriter& writer) const {
   if (plan.packet != nullptr) write_packet(*plan.packet, writer);
   walk_routes(
       catalog_, plan.routes, *cargo_, [&](Bytes bytes) { writer.write(bytes); },
-      [&](SharedArray& array, const Box3& box) {
-        pack_box(array, box, cargo_->frozen, allocator_, writer);
+      [&](SharedArray& array, const Route& route, const Box3& box) {
+        pack_cells(array, route, box, cargo_->frozen, allocator_, writer);
       });
 }
 

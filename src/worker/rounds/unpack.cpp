@@ -1,16 +1,20 @@
 #include "worker/rounds/unpack.hpp"
 
+#include "worker/rounds/message_runs.hpp"
+
 namespace polder::worker {
 namespace {
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early)
-      : catalog_(catalog), frozen_(frozen), written_(written), early_(early) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, Fetches& fetches, IdSet<core::ArrayId>& written,
+           EarlyWrites* early)
+      : catalog_(catalog), frozen_(frozen), fetches_(fetches), written_(written), early_(early) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
     if (presence == Presence::kNone) return;
+    if (route.is_of_ghosts()) return read_into_list(reader, route.offsets, catalog_[route.ghosts]);
     SharedArray& array = catalog_[route.array];
     if (!route.halo) written_.insert(route.array);
     if (presence == Presence::kWhole) return fill(array, route.box, reader);
@@ -20,6 +24,7 @@ class Unpacker {
   }
 
   void records(Rank sender, BlobReader& reader) {
+    run_starts_.clear();
     while (!reader.at_end()) {
       if (!land_single_cells(reader)) record(sender, reader);
     }
@@ -59,6 +64,8 @@ class Unpacker {
   void record(Rank sender, BlobReader& reader) {
     const auto header = reader.read<WriteHeader>();
     if (header.kind == RecordKind::kMessages) return deliver(sender, header, reader);
+    if (header.kind == RecordKind::kQuestion) return fetches_.take_question(sender, header, reader);
+    if (header.kind == RecordKind::kAnswer) return fetches_.take_answer(sender, header, reader);
     SharedArray& array = catalog_[core::ArrayId{header.target}];
     written_.insert(array.id());
     if (header.kind == RecordKind::kCells) return land_cells(array, header, reader);
@@ -106,45 +113,37 @@ class Unpacker {
     if (!pieces.empty()) array.tile().apply_pieces(operation, pieces);
   }
 
+  // Messages that follow each other in a parcel make one run, however many calls sent them.
   void deliver(Rank sender, const WriteHeader& header, BlobReader& reader) {
-    PrivateBytes& mailbox = catalog_[core::MailboxId{header.target}];
-    std::string& held = mailbox.edit();
-    const std::size_t size = mailbox.element().size;
-    for (std::size_t done = 0; done < header.size; done += size) {
-      held += chars_in(core::bytes_of(sender));
-      reader.consume(size, 1, [&](std::size_t, Bytes part) { held += chars_in(part); });
-    }
+    std::string& held = catalog_[core::MailboxId{header.target}].edit();
+    const auto [start, is_new] = run_starts_.try_emplace(header.target, held.size());
+    if (is_new) held.append(sizeof(RunHeader), '\0');
+    held.reserve(held.size() + header.size);
+    reader.consume(header.size, 1, [&](std::size_t, Bytes part) { held += chars_in(part); });
+    const RunHeader run{index(sender), held.size() - start->second - sizeof run};
+    std::memcpy(&held[start->second], &run, sizeof run);
   }
 
   Catalog& catalog_;
   FrozenTiles& frozen_;
+  Fetches& fetches_;
   IdSet<core::ArrayId>& written_;
   EarlyWrites* early_;
+  std::map<std::uint16_t, std::size_t> run_starts_;  // of the current sender, by mailbox
 };
 
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early) {
-  Unpacker unpacker(catalog, frozen, written, early);
+            FrozenTiles& frozen, Fetches& fetches, IdSet<core::ArrayId>& written,
+            EarlyWrites* early) {
+  Unpacker unpacker(catalog, frozen, fetches, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)
       unpacker.route(route, parcel->reader);
   }
   for (auto& [sender, reader] : parcels) unpacker.records(sender, reader);
-}
-
-std::string take_messages(PrivateBytes& mailbox) {
-  const std::string held = std::exchange(mailbox.edit(), {});
-  const std::size_t size = sizeof(Rank) + mailbox.element().size;
-  std::map<Rank, std::string> by_sender;
-  for (std::size_t at = 0; at < held.size(); at += size) {
-    by_sender[load_unaligned<Rank>(&bytes_in(held)[at])].append(held, at, size);
-  }
-  std::string ordered;
-  for (const auto& [sender, messages] : by_sender) ordered += messages;
-  return ordered;
 }
 
 }  // namespace polder::worker

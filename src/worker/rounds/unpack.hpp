@@ -1,6 +1,7 @@
 // Puts what parcels bring into tiles and mailboxes.
 #pragma once
 
+#include "worker/collectives/fetches.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/parcels.hpp"
 
@@ -11,9 +12,7 @@ namespace polder::worker {
 // there is any. Adds the arrays whose own cells were written to `written`. They go through `early`,
 // if that is given.
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early);
-
-// A mailbox holds messages as they came. This puts them in order of sender, and empties it.
-std::string take_messages(PrivateBytes& mailbox);
+            FrozenTiles& frozen, Fetches& fetches, IdSet<core::ArrayId>& written,
+            EarlyWrites* early);
 
 }  // namespace polder::worker

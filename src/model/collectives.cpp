@@ -1,5 +1,6 @@
 #include "model/collectives.hpp"
 
+#include "model/binned_sum.hpp"
 #include "model/operations.hpp"
 #include "model/reductions.hpp"
 
@@ -7,13 +8,10 @@ namespace polder {
 
 void Collective::reduce(Bytes values) {
   with_number_type(type, [&]<class T>(T) {
-    if (kind != Kind::kSum || !std::is_floating_point_v<T>) {
-      return merge_value(*this, reduce_rows(kind, type, 1, values).value);
+    if constexpr (std::is_floating_point_v<T>) {
+      if (kind == Kind::kSum) return add_all<T>(exact ? *exact : exact.emplace(), values);
     }
-    if (!exact) exact.emplace();
-    for (std::size_t at = 0; at + sizeof(T) <= values.size(); at += sizeof(T)) {
-      exact->add(static_cast<double>(load_unaligned<T>(&values[at])));
-    }
+    merge_value(*this, reduce_rows(kind, type, 1, values).value);
   });
 }
 

@@ -66,6 +66,20 @@ TEST(RowsOfSums, OfAnotherWidthOrSizeAreMalformed) {
   }
 }
 
+TEST(LongSums, HaveTheDigitsOfTheirValuesAddedOneByOne) {
+  std::mt19937_64 random(2);
+  std::vector<double> values(100'003);
+  for (const std::uint64_t exponent : {0, 1, 1000, 2033, 2045}) {
+    for (double& value : values)
+      value = std::bit_cast<double>((random() & 0x801fffffffffffff) + (exponent << 52));
+    Collective whole{Kind::kSum, core::Type::kDouble};
+    whole.reduce(bytes(values));
+    ExactSum difference = whole.exact.value();
+    for (const double value : values) difference.add(-value);
+    EXPECT_EQ(difference.rounded<double>(), 0) << exponent;
+  }
+}
+
 TEST(Places, FollowTheOrderOfMinAndMax) {
   const auto place = []<class T>(Kind kind, const std::vector<T>& values) {
     return place_of(find_place(kind, core::element_of<T>().type, bytes(values), 10));

@@ -1,0 +1,3 @@
+# The peers are built in mpi/, for each library.
+add_executable(bench-calls on_polder.cpp)
+target_link_libraries(bench-calls PRIVATE polder::polder)

@@ -144,6 +144,15 @@ struct Rules {
   // Ends each superstep in which this worker was prepared. A save may follow, so this is where to
   // move what the other callbacks have counted into private state.
   std::function<void(const Step&)> settle;
+
+  // In place of `settle`, it moves only what was counted in the steps before `end`. A machine that
+  // waits may then run on into the next superstep, so `prepare` comes up to a superstep early, and
+  // what it has loaded is needed until those steps are settled.
+  std::function<void(const Step&, Index end)> settle_before;
+
+  // In this advance the kernel may read so far, if that is more than the stencil's reach. At most
+  // 32. Beyond the grid, it may still read only as far as the stencil's.
+  Index reach = 0;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -241,6 +250,7 @@ class Stencil {
   core::RawRules untyped(const Rules<N>& rules) const {
     core::RawRules raw{
         untyped(rules.kernel), untyped(rules.rests), {}, rules.watches, untyped(rules.watch)};
+    raw.reach = rules.reach;
     if (rules.prepare) {
       raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
         std::vector<Box<3>> stirred;
@@ -252,6 +262,11 @@ class Stencil {
     }
     if (rules.settle) {
       raw.settle = [this, &rules](core::Iteration at) { rules.settle(Step(*worker_, at)); };
+    }
+    if (rules.settle_before) {
+      raw.settle_before = [this, &rules](core::Iteration at, Index end) {
+        rules.settle_before(Step(*worker_, at), end);
+      };
     }
     return raw;
   }

@@ -102,6 +102,8 @@ struct RawRules {
   std::function<void(const RawSlice&)> watch;
   std::function<void(Iteration)> settle;
   bool has_checked_views = false;  // so the kernel cannot read beyond its reach
+  std::function<void(Iteration, Index end)> settle_before;
+  Index reach = 0;
 };
 
 class Stencil {

@@ -1,3 +1,3 @@
 # Part of the worker library, though it uses only the public core.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 target_sources(polder_worker PRIVATE ${sources})

@@ -147,8 +147,8 @@ core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
 }
 
 // Visits the row in both buffers, with its length.
-void Canvas::for_each_stepped_row(const Box3& box, auto visit) const {
-  const core::RawSlice cells = slice(box);
+void Canvas::for_each_stepped_row(const core::RawSlice& cells, auto visit) const {
+  const Box3& box = cells.box;
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     if (fields_[field].kind != core::FieldKind::kStepped) continue;
     const std::size_t size = element_bytes(field);
@@ -159,13 +159,16 @@ void Canvas::for_each_stepped_row(const Box3& box, auto visit) const {
   }
 }
 
-void Canvas::mirror(const Box3& box) const { for_each_stepped_row(box, copy_if_different); }
+void Canvas::mirror(const Box3& box, Index steps_ahead) const {
+  for_each_stepped_row(slice(box, steps_ahead), copy_if_different);
+}
 
 bool Canvas::is_mirrored(const Box3& box) const {
   bool is_same = true;
-  for_each_stepped_row(box, [&](const std::byte* now, const std::byte* next, std::size_t bytes) {
-    is_same = is_same && std::memcmp(now, next, bytes) == 0;
-  });
+  for_each_stepped_row(slice(box),
+                       [&](const std::byte* now, const std::byte* next, std::size_t bytes) {
+                         is_same = is_same && std::memcmp(now, next, bytes) == 0;
+                       });
   return is_same;
 }
 

@@ -23,6 +23,9 @@ class Canvas {
   // Of the cells that are new to it. The program may read the job's arrays for that.
   void load_constants();
   const Box3& cells() const { return cells_; }
+  Box3 window() const {
+    return grown(cells_, grid_.travel(1), grid_.travel(1));
+  }  // that may be read
   bool is_laid_out() const { return frame_.has_value(); }
 
   // A stepped field has two buffers. The step that is so many after the present reads `now` and
@@ -30,8 +33,8 @@ class Canvas {
   core::RawSlice slice(const Box3& box, Index steps_ahead = 0) const;
   void pass(Index steps) { present_ = (present_ + steps) % 2; }
 
-  // Gives the other buffer the present values.
-  void mirror(const Box3& box) const;
+  // Gives the other buffer the values that are so many steps after the present.
+  void mirror(const Box3& box, Index steps_ahead = 0) const;
   bool is_mirrored(const Box3& box) const;
 
   std::span<const core::FieldSpec> fields() const { return fields_; }
@@ -47,7 +50,7 @@ class Canvas {
     bool fits(const Box3& window) const;
   };
 
-  void for_each_stepped_row(const Box3& box, auto visit) const;
+  void for_each_stepped_row(const core::RawSlice& cells, auto visit) const;
   Frame frame_for(const Box3& window) const;
   void reframe(const Frame& frame, const Box3& kept);
   void fit_buffers(Index capacity);

@@ -76,11 +76,12 @@ void for_each_run(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, s
 }
 
 void pack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk,
-                std::vector<std::byte>& form) {
+                const BoundaryCopy* copy, std::vector<std::byte>& form) {
   const std::span<std::byte> cells = room_for(chunk);
   for_each_run(
       canvas, steps_ahead, chunk, cells.data(),
       [](std::byte* row, std::byte* run, std::size_t size) { std::memcpy(run, row, size); });
+  if (copy != nullptr) copy->patch(chunk.field, chunk.box, cells.data());
   encode_chunk(chunk.shape, cells, form);
 }
 
@@ -98,12 +99,12 @@ void unpack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, B
 }  // namespace
 
 std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_ahead,
-                                             std::span<const Manifest> manifests,
-                                             Threads& threads) {
+                                             std::span<const Manifest> manifests, Threads& threads,
+                                             const BoundaryCopy* copy) {
   const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
   forms_.resize(std::max(forms_.size(), chunks.size()));
   threads.for_each(chunks.size(), [&](std::size_t at) {
-    pack_chunk(canvas, steps_ahead, chunks[at], forms_[at]);
+    pack_chunk(canvas, steps_ahead, chunks[at], copy, forms_[at]);
   });
   std::vector<std::vector<Bytes>> packed(manifests.size());
   for (std::size_t at = 0; at < chunks.size(); ++at) {

@@ -1,7 +1,7 @@
 // Cells on their way to another team or into a save, squeezed. Both ends know which cells they are.
 #pragma once
 
-#include "stencil/canvas.hpp"
+#include "stencil/boundary_copy.hpp"
 #include "stencil/zones.hpp"
 
 namespace polder::stencil {
@@ -9,9 +9,10 @@ namespace polder::stencil {
 class Packer {
  public:
   // Gives the bytes for each manifest, of the values so many steps after the present. They are good
-  // until the next call.
+  // until the next call. A save takes what it can from the `copy`.
   std::vector<std::vector<core::Bytes>> pack(const Canvas& canvas, Index steps_ahead,
-                                             std::span<const Manifest> manifests, Threads& threads);
+                                             std::span<const Manifest> manifests, Threads& threads,
+                                             const BoundaryCopy* copy = nullptr);
 
  private:
   std::vector<std::vector<std::byte>> forms_;  // by chunk

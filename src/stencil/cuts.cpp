@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <tuple>
 
 #include "model/errors.hpp"
 
@@ -41,69 +42,85 @@ std::vector<Load> loads_in(const Box3& box, std::span<const Load> loads) {
   return inside;
 }
 
+std::pair<Box3, Box3> halves(const Box3& box, const Cuts::Cut& cut) {
+  Box3 low = box;
+  Box3 high = box;
+  low.end[cut.axis] = high.begin[cut.axis] = cut.at;
+  return {overlap(low, box), overlap(high, box)};
+}
+
 }  // namespace
 
-Cuts::Cuts(const Grid& grid, const Teams& teams)
-    : grid_(grid), teams_(&teams), boxes_(teams.count()) {
-  state_.aims.resize(teams.count());
-  aim({{grid.bounds}}, std::vector<double>(teams.count(), 1));
+Cuts::Cuts(const Grid& grid, const Teams& teams, std::span<const std::size_t> starts)
+    : grid_(grid), parts_(starts.size() - 1) {
+  state_.aims.resize(parts_, {grid.first_axis});
   state_.cuts = state_.aims;
-  share_out(root());
+  halve(teams, starts, 0, parts_);
 }
 
-void Cuts::aim(std::vector<Load> loads, std::span<const double> speeds) {
-  place(root(), std::move(loads), speeds);
+void Cuts::halve(const Teams& teams, std::span<const std::size_t> starts, std::size_t first,
+                 std::size_t end) {
+  if (end - first == 1) return;
+  const std::size_t middle =
+      std::ranges::lower_bound(starts, teams.middle(starts[first], starts[end])) - starts.begin();
+  halvings_.push_back({first, middle, end});
+  halve(teams, starts, first, middle);
+  halve(teams, starts, middle, end);
 }
 
-void Cuts::swing(Index distance) {
-  for (std::size_t team = 1; team < teams_->count(); ++team) {
-    const Cut& aim = state_.aims[team];
-    Cut& cut = state_.cuts[team];
-    const Index low = aim.at - distance / 2;
-    const Index high = low + distance;
-    if (cut.axis != aim.axis || std::abs(cut.at - aim.at) > 2 * distance) {
-      cut = {aim.axis, state_.swings_forward ? high : low};
-    } else {
-      cut.at = state_.swings_forward ? std::max(cut.at + distance, high)
-                                     : std::min(cut.at - distance, low);
-    }
-  }
-  state_.swings_forward = !state_.swings_forward;
-  share_out(root());
-}
-
-Cuts Cuts::among(const Teams& more) const {
-  Cuts cuts = *this;
-  cuts.boxes_.assign(more.count(), {});
-  for (std::size_t team = 0; team < teams_->count(); ++team) {
-    cuts.boxes_[more.team_of(teams_->captain(team))] = boxes_[team];
-  }
+Cuts Cuts::equal(const Grid& grid, const Teams& teams) {
+  std::vector<std::size_t> starts(teams.count() + 1);
+  std::iota(starts.begin(), starts.end(), 0);
+  Cuts cuts(grid, teams, starts);
+  cuts.aim(grid.bounds, {Load{grid.bounds}}, std::vector<double>(teams.count(), 1), Axes::kMayTurn);
+  cuts.state_.cuts = cuts.state_.aims;
   return cuts;
 }
 
+// While a box has yet to be halved, it stands in the place of its first part.
+void Cuts::aim(const Box3& whole, const std::vector<Load>& loads, std::span<const double> shares,
+               Axes axes) {
+  std::vector<Box3> boxes(parts_, whole);
+  std::vector<std::vector<Load>> inside(parts_);
+  inside[0] = loads_in(whole, loads);
+  for (const auto& [first, middle, end] : halvings_) {
+    const double low = std::reduce(shares.data() + first, shares.data() + middle);
+    const double high = std::reduce(shares.data() + middle, shares.data() + end);
+    Cut& cut = state_.aims[middle];
+    if (!boxes[first].empty())
+      cut = place(boxes[first], inside[first], low / (low + high), cut, axes);
+    std::tie(boxes[first], boxes[middle]) = halves(boxes[first], cut);
+    inside[middle] = loads_in(boxes[middle], inside[first]);
+    inside[first] = loads_in(boxes[first], inside[first]);
+  }
+}
+
+void Cuts::jump(Index swing) {
+  state_.cuts = state_.aims;
+  for (Cut& cut : state_.cuts) cut.at += swing;
+}
+
+// A side at the grid's edge must stay there, as its team may have run ahead right up to it.
+void Cuts::creep(Index swing, Index stride) {
+  for (std::size_t part = 1; part < parts_; ++part) {
+    const Cut& aim = state_.aims[part];
+    Cut& cut = state_.cuts[part];
+    if (cut.at <= 0 || cut.at >= grid_.bounds.end[cut.axis]) continue;
+    cut.at = std::clamp(aim.at + swing, cut.at - stride, cut.at + stride);
+  }
+}
+
+std::vector<Box3> Cuts::boxes(const Box3& whole) const {
+  std::vector<Box3> boxes(parts_, whole);
+  for (const auto& [first, middle, end] : halvings_) {
+    std::tie(boxes[first], boxes[middle]) = halves(boxes[first], state_.cuts[middle]);
+  }
+  return boxes;
+}
+
 void Cuts::restore(State state) {
-  POLDER_ASSERT(state.cuts.size() == teams_->count() && state.aims.size() == teams_->count());
+  POLDER_ASSERT(state.cuts.size() == parts_ && state.aims.size() == parts_);
   state_ = std::move(state);
-  share_out(root());
-}
-
-std::size_t Cuts::middle_of(const Branch& branch) const {
-  const int first_pod = teams_->pod(branch.first);
-  const int pods = teams_->pod(branch.end - 1) + 1 - first_pod;
-  if (pods == 1) return std::midpoint(branch.first, branch.end);
-  std::size_t middle = branch.first;
-  while (teams_->pod(middle) < first_pod + pods / 2) ++middle;
-  return middle;
-}
-
-std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch, std::span<const Cut> cuts) const {
-  const std::size_t middle = middle_of(branch);
-  std::array halves{Branch{branch.first, middle, branch.box},
-                    Branch{middle, branch.end, branch.box}};
-  halves[0].box.end[cuts[middle].axis] = cuts[middle].at;
-  halves[1].box.begin[cuts[middle].axis] = cuts[middle].at;
-  for (Branch& half : halves) half.box = overlap(half.box, branch.box);
-  return halves;
 }
 
 // A cut goes where the work is thinnest about its middle, as across a river in a wide, dry box.
@@ -122,38 +139,23 @@ std::size_t Cuts::choose_axis(const Profiles& profiles, const Cut& old) const {
   return best;
 }
 
-void Cuts::place(const Branch& branch, std::vector<Load> loads, std::span<const double> speeds) {
-  if (branch.end - branch.first == 1 || branch.box.empty()) return;
-  const std::size_t middle = middle_of(branch);
-  const auto speed_until = [&](std::size_t end) {
-    return std::accumulate(speeds.data() + branch.first, speeds.data() + end, 0.0);
-  };
-  Cut& cut = state_.aims[middle];
+Cuts::Cut Cuts::place(const Box3& box, std::span<const Load> loads, double share, const Cut& old,
+                      Axes axes) const {
   Profiles profiles;
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    profiles.at(axis) = work_before(branch.box, axis, loads);
+    profiles.at(axis) = work_before(box, axis, loads);
   }
-  const std::size_t axis = choose_axis(profiles, cut);
+  const std::size_t axis = axes == Axes::kStay ? old.axis : choose_axis(profiles, old);
   const std::vector<double>& work = profiles.at(axis);
-  const double due = work.back() * speed_until(middle) / speed_until(branch.end);
+  const double due = work.back() * share;
   const auto error = [&](double before) { return std::abs(before - due); };
 
-  const Index old = cut.at - branch.box.begin[axis];
-  if (axis != cut.axis || old < 0 || old >= std::ssize(work) ||
-      error(work[old]) > kTolerableError * std::min(due, work.back() - due)) {
-    cut = {axis,
-           branch.box.begin[axis] + (std::ranges::min_element(work, {}, error) - work.begin())};
+  const Index was = old.at - box.begin[axis];
+  if (axis == old.axis && was >= 0 && was < std::ssize(work) &&
+      error(work[was]) <= kTolerableError * std::min(due, work.back() - due)) {
+    return old;
   }
-  for (const Branch& half : halves(branch, state_.aims))
-    place(half, loads_in(half.box, loads), speeds);
-}
-
-void Cuts::share_out(const Branch& branch) {
-  if (branch.end - branch.first == 1) {
-    boxes_[branch.first] = branch.box;
-    return;
-  }
-  for (const Branch& half : halves(branch, state_.cuts)) share_out(half);
+  return {axis, box.begin[axis] + (std::ranges::min_element(work, {}, error) - work.begin())};
 }
 
 }  // namespace polder::stencil

@@ -1,5 +1,5 @@
-// Who owns which cells. The grid is halved again and again, between pods first, so that each pod
-// and each team has one compact box.
+// How one box is shared among runs of teams, its parts. It is halved again and again, between pods
+// first, so that each pod and each team has one compact box.
 #pragma once
 
 #include <span>
@@ -27,53 +27,55 @@ class Cuts {
     POLDER_FIELDS(axis, at)
   };
 
-  // What a save holds. Each cut comes before the team of its number.
+  // What a save holds. Each cut comes before the part of its number.
   struct State {
     std::vector<Cut> aims;
     std::vector<Cut> cuts;
-    bool swings_forward = false;  // next
-    POLDER_FIELDS(aims, cuts, swings_forward)
+    POLDER_FIELDS(aims, cuts)
   };
 
-  // Into equal areas.
-  Cuts(const Grid& grid, const Teams& teams);
+  // `starts` has the first team of each part, and then the end. They come from Teams::middle.
+  Cuts(const Grid& grid, const Teams& teams, std::span<const std::size_t> starts);
 
-  // Aims at work in proportion to each team's speed, but leaves alone an aim that is nearly right.
-  void aim(std::vector<Load> loads, std::span<const double> speeds);
+  // The whole grid in equal areas, with each team as a part.
+  static Cuts equal(const Grid& grid, const Teams& teams);
 
-  // Moves every cut by at least `distance`, so that it swings about its aim. All go the same way,
-  // unless they are far from their aims.
-  void swing(Index distance);
+  enum class Axes : bool { kStay, kMayTurn };
 
-  const Box3& box(std::size_t team) const { return boxes_[team]; }  // may be empty
+  // Aims at work in proportion to each part's share, but leaves alone an aim that is nearly right.
+  void aim(const Box3& whole, const std::vector<Load>& loads, std::span<const double> shares,
+           Axes axes);
 
-  // The same boxes, for teams that have these captains and more. Only `box` works on the result.
-  Cuts among(const Teams& more) const;
+  // These move each cut to `swing` beyond its aim: all the way, or by at most `stride`. Only
+  // the first can turn it.
+  void jump(Index swing);
+  void creep(Index swing, Index stride);
+
+  std::vector<Box3> boxes(const Box3& whole) const;  // by part. Some may be empty
 
   const State& state() const { return state_; }
   void restore(State state);
 
  private:
-  // The teams [first, end), which share a box.
-  struct Branch {
+  // Of the parts [first, end), which share a box.
+  struct Halving {
     std::size_t first = 0;
+    std::size_t middle = 0;
     std::size_t end = 0;
-    Box3 box;
   };
 
   using Profiles = std::array<std::vector<double>, 3>;  // of the work along each axis
 
-  Branch root() const { return {0, teams_->count(), grid_.bounds}; }
-  std::size_t middle_of(const Branch& branch) const;
-  std::array<Branch, 2> halves(const Branch& branch, std::span<const Cut> cuts) const;
+  void halve(const Teams& teams, std::span<const std::size_t> starts, std::size_t first,
+             std::size_t end);
   std::size_t choose_axis(const Profiles& profiles, const Cut& old) const;
-  void place(const Branch& branch, std::vector<Load> loads, std::span<const double> speeds);
-  void share_out(const Branch& branch);
+  Cut place(const Box3& box, std::span<const Load> loads, double share, const Cut& old,
+            Axes axes) const;
 
   Grid grid_;
-  const Teams* teams_;
+  std::size_t parts_;
+  std::vector<Halving> halvings_;  // each before those of its halves
   State state_;
-  std::vector<Box3> boxes_;
 };
 
 }  // namespace polder::stencil

@@ -45,6 +45,20 @@ struct Grid {
   Box3 origin_of(const Box3& box, Index steps) const {
     return overlap(grown(box, travel(steps), travel(steps)), bounds);
   }
+
+  // What is left of the box if each side comes in so far, but for those at the grid's edge.
+  Box3 inset(Box3 box, Index cells) const {
+    for (std::size_t axis = first_axis; axis < 3; ++axis) {
+      if (box.begin[axis] > bounds.begin[axis]) box.begin[axis] += cells;
+      if (box.end[axis] < bounds.end[axis]) box.end[axis] -= cells;
+    }
+    return overlap(box, bounds);
+  }
+
+  // The cells that are at most so far from the box.
+  Box3 around(const Box3& box, Index cells) const {
+    return Grid{bounds, first_axis, 1}.origin_of(box, cells);
+  }
 };
 
 }  // namespace polder::stencil

@@ -5,7 +5,7 @@
 
 #include "polder/error.hpp"
 #include "stencil/cargo.hpp"
-#include "stencil/rhythm.hpp"
+#include "stencil/migration/schedule_of_0_3.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -19,11 +19,26 @@ constexpr std::array kKinds{FieldKind::kStepped, FieldKind::kConstant, FieldKind
       fmt::format("the save has no stencil '{}' of these extents to inherit", stencil));
 }
 
+// That the advance at this site may have had. In the schedule of 0.3.0, each of the openings makes
+// another number of supersteps, or else the same ones.
+std::vector<Course> courses_for(std::string_view site, Index steps, const Plan& plan,
+                                const Teams& teams) {
+  if (const std::optional<AdvanceCall> call = call_in(site)) {
+    return {plan_schedule(plan.grid, teams, plan.options).course(*call)};
+  }
+  const Schedule schedule = migration::schedule_of_0_3(plan.grid, teams, plan.options);
+  std::vector<Course> courses;
+  for (const Opening opening : {Opening::kNone, Opening::kBySpeed, Opening::kByWorkAndSpeed}) {
+    courses.push_back(schedule.course({steps, opening, plan.grid.reach}));
+  }
+  return courses;
+}
+
 }  // namespace
 
 Inheritance::Inheritance(std::span<const core::SavedState> states, std::string_view stencil,
-                         const Grid& grid, int rank)
-    : stencil_(stencil), grid_(grid), rank_(rank) {
+                         const Grid& grid)
+    : stencil_(stencil) {
   const auto is_ours = [&](const core::SavedState& state) {
     return plan_in(state.name, stencil, grid).has_value();
   };
@@ -93,20 +108,16 @@ std::vector<Bytes> Inheritance::split_by_field(Bytes cargo, const Box3& box) con
 }
 
 std::string Inheritance::translate(std::string_view saved, std::span<const core::FieldSpec> fields,
-                                   const Teams& teams) const {
+                                   const Reader& reader) const {
   if (saved.empty()) return {};
   Bytes rest = bytes_in(saved);
-  const auto saved_teams = take_part<SavedTeams>(rest);
-  std::string translated = with_size(saved_teams);
-  if (rest.empty()) return translated;
+  SavedHeader header = take_header(rest, reader);
+  header.regrouping = {.is_inherited = true};
+  header.has_schedule_of_0_3 = false;
+  std::string translated = encode_header(header);
+  if (!header.plans) return translated;
 
-  auto header = take_part<SavedHeader>(rest);
-  header.census = {};  // whose period followed from the old plan
-  translated += with_size(header);
-  const Teams holders = teams.led_by(saved_teams.captains);
-  Cuts cuts(grid_, holders);
-  cuts.restore(header.cuts);
-  const Box3 box = cuts.box(holders.team_of(rank_));
+  const Box3 box = header.plans->itinerary.own.box;
   const std::vector<Bytes> parts = split_by_field(rest, box);
   for (std::size_t field = 0; field < fields.size(); ++field) {
     if (const auto source = sources_.find(field); source != sources_.end()) {
@@ -128,13 +139,11 @@ std::optional<Advanced> advance_of(const core::Predecessor& old, std::string_vie
       old.loops.empty() ? std::nullopt : steps_in(old.loops.back().site);
   if (!steps) return std::nullopt;
 
-  // Each of the ways to open an advance makes another number of legs, or else the same legs.
-  const Teams teams = plan_teams(plan->options.threads);
-  const Rhythm rhythm(plan->grid, teams, plan->options);
-  for (const Opening opening : {Opening::kNone, Opening::kShortLegs, Opening::kEmptyAndShortLegs}) {
-    const Rhythm::Course course(rhythm, *steps, opening);
-    const auto& [legs, finished, inner_loops, site] = old.loops.back();
-    if (course.legs() == legs) return {{*steps, finished < legs ? course[finished].first : *steps}};
+  const auto& [supersteps, finished, inner_loops, site] = old.loops.back();
+  for (const Course& course : courses_for(site, *steps, *plan, plan_teams(plan->options.threads))) {
+    if (course.supersteps != supersteps) continue;
+    const bool is_over = finished >= course.supersteps;
+    return {{*steps, is_over ? *steps : course.legs_of(finished).front().first}};
   }
   throw UsageError(
       fmt::format("the save is from an advance of another stencil than '{}'", stencil));

@@ -10,19 +10,18 @@ namespace polder::stencil {
 
 class Inheritance {
  public:
-  Inheritance(std::span<const core::SavedState> states, std::string_view stencil, const Grid& grid,
-              int rank);
+  Inheritance(std::span<const core::SavedState> states, std::string_view stencil, const Grid& grid);
 
   // The field of this number is to have the cells of the one that was saved as `name`.
   void assign(std::size_t field, const core::FieldSpec& heir, std::string_view name);
 
   // This worker's part of the save and of the kept copy, as a stencil with these fields would have
   // saved them. Fields that were assigned nothing are zeros.
-  std::string cells(std::span<const core::FieldSpec> fields, const Teams& teams) const {
-    return translate(cells_(), fields, teams);
+  std::string cells(std::span<const core::FieldSpec> fields, const Reader& reader) const {
+    return translate(cells_(), fields, reader);
   }
-  std::string kept_copy(std::span<const core::FieldSpec> fields, const Teams& teams) const {
-    return translate(kept_copy_(), fields, teams);
+  std::string kept_copy(std::span<const core::FieldSpec> fields, const Reader& reader) const {
+    return translate(kept_copy_(), fields, reader);
   }
 
  private:
@@ -34,12 +33,10 @@ class Inheritance {
 
   void find_fields(std::span<const core::SavedState> later_states);
   std::string translate(std::string_view saved, std::span<const core::FieldSpec> fields,
-                        const Teams& teams) const;
+                        const Reader& reader) const;
   std::vector<Bytes> split_by_field(Bytes cargo, const Box3& box) const;
 
   std::string stencil_;
-  Grid grid_;
-  int rank_;
   std::function<std::string()> cells_;
   std::function<std::string()> kept_copy_;
   std::vector<SavedField> saved_fields_;        // without the constants

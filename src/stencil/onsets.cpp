@@ -23,7 +23,10 @@ Box3 Blocks::cells_of(const Box3& blocks) const {
 
 Onsets::Onsets(const Grid& grid, const Box3& covered, std::span<const Point3> moving, Index steps)
     : blocks_(grid), covered_(covered), onsets_(covered.size(), kNever), steps_(steps) {
-  for (const Point3& block : moving) onsets_[ordinal_in(covered, block)] = 0;
+  if (moving.empty()) return;
+  for (const Point3& block : moving) {
+    if (covered.contains(block)) onsets_[ordinal_in(covered, block)] = 0;
+  }
   for (std::size_t axis = grid.first_axis; axis < 3; ++axis) spread(axis, grid.reach);
 }
 

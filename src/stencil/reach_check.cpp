@@ -1,5 +1,7 @@
 #include "stencil/reach_check.hpp"
 
+#include <fmt/core.h>
+
 #include <random>
 
 #include "stencil/sketch.hpp"
@@ -84,6 +86,14 @@ std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, con
     ++trials;
   }
   return std::nullopt;
+}
+
+void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optional<Point3>& cell) {
+  if (!cell) return;
+  worker.fail(
+      fmt::format("the kernel's result for cell {} depends on cells beyond the stencil's reach of "
+                  "{}. Declare a greater reach",
+                  describe(*cell, 3 - grid.first_axis), grid.reach));
 }
 
 ReachWatch::ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules)

@@ -13,8 +13,11 @@ namespace polder::stencil {
 std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, const Box3& box,
                                      const Onsets& onsets, const core::RawRules& rules, Index step);
 
-// The same for every cell and step that the kernel is given, as `polder check` asks. The kernel
-// then runs twice more for each dimension.
+// Fails the job if there is such a cell.
+void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optional<Point3>& cell);
+
+// As find_overreach(), for every cell and step that the kernel is given, as `polder check` asks.
+// The kernel then runs twice more for each dimension.
 class ReachWatch {
  public:
   ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules);

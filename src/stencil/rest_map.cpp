@@ -27,31 +27,38 @@ void RestMap::forget(const Box3& cells) {
   for_each_point(blocks_.over(cells), [&](const Point3& block) { (*this)[block] = Block::kStale; });
 }
 
-Onsets RestMap::survey_box(const Survey& survey, const Box3& box) {
+void RestMap::survey_piece(const Survey& survey, const Box3& box, const Box3& piece,
+                           Findings& findings) {
   constexpr Index kBlocksTogether = 256;
   constexpr Index kLegsBetweenLooks = 8;  // at a block that moved, since each look is a cache miss
-  if (!survey.rules.rests) return Onsets(grid_);
-  const std::vector<Box3> bands = bands_of(blocks_.over(box), kBlocksTogether);
+  const std::vector<Box3> bands = bands_of(blocks_.over(piece), kBlocksTogether);
   std::vector<std::vector<Point3>> settled(bands.size());
   threads_.for_each(bands.size(), [&](std::size_t band) {
     for_each_point(bands[band], [&](const Point3& at) {
       Block& block = (*this)[at];
       if (block == Block::kRests) return;
       if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
-      const Box3 cells = intersection(box, blocks_.cells_of(at));
-      block = survey.rules.rests(canvas_.slice(cells)) ? Block::kRests : Block::kMoved;
-      if (block != Block::kRests) return;
-      canvas_.mirror(cells);
+      const Box3 cells = intersection(piece, blocks_.cells_of(at));
+      block = Block::kMoved;
+      if (!survey.rules.rests(canvas_.slice(cells, survey.steps_ahead))) return;
+      canvas_.mirror(cells, survey.steps_ahead);
       settled[band].push_back(at);
-      if (survey.steps == 0) block = Block::kStale;  // it has yet to be stepped
+      // In a leg of no steps, it has yet to be stepped.
+      const bool is_whole = cells == intersection(box, blocks_.cells_of(at));
+      block = is_whole && survey.steps > 0 ? Block::kRests : Block::kStale;
     });
   });
-  settling_ = Onsets(grid_, covered_, joined(settled), 0);
-  std::vector<Point3> moving;
-  for_each_point(blocks_.over(box), [&](const Point3& at) {
-    if ((*this)[at] == Block::kMoved) moving.push_back(at);
+  std::ranges::copy(joined(settled), std::back_inserter(findings.settled));
+  for_each_point(blocks_.over(piece), [&](const Point3& at) {
+    if ((*this)[at] == Block::kMoved) findings.moving.push_back(at);
   });
-  return spread_from(std::move(moving), survey);
+}
+
+Onsets RestMap::survey_base(const Survey& survey, const Box3& box, std::span<const Box3> pieces,
+                            Findings& findings) {
+  if (!survey.rules.rests) return Onsets(grid_);
+  for (const Box3& piece : pieces) survey_piece(survey, box, piece, findings);
+  return spread_from(findings.moving, survey);
 }
 
 // Flights share blocks, so each first gathers its own findings.
@@ -74,7 +81,7 @@ Onsets RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {
     for_each_point(blocks_.over(overlap(box, canvas_.cells())),
                    [&](const Point3& at) { moving.push_back(at); });
   }
-  Onsets onsets(grid_, covered_, moving, survey.steps);
+  Onsets onsets(survey.grid, covered_, moving, survey.steps);
   for_each_point(covered_, [&](const Point3& at) {
     if ((*this)[at] == Block::kRests && onsets.ever_moves(at)) (*this)[at] = Block::kStale;
   });

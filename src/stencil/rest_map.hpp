@@ -17,25 +17,37 @@ class RestMap {
   // These cells have been written to.
   void forget(const Box3& cells);
 
+  // For one leg.
   struct Survey {
+    const Grid& grid;  // with the reach of the rules
     const core::RawRules& rules;
-    Index number = 0;  // of the leg
+    Index number = 0;
+    Index steps_ahead = 0;  // of the canvas's present, at its start
     Index steps = 0;
-    std::vector<Box3> stirred;
+    std::span<const Box3> stirred;
   };
 
-  // The first is for a team's pyramid, and the second for the gaps.
-  Onsets survey_box(const Survey& survey, const Box3& box);
+  // The blocks under a leg's pyramid that move at its start, and those newly found at rest.
+  struct Findings {
+    std::vector<Point3> moving;
+    std::vector<Point3> settled;
+  };
+
+  // The first is for a pyramid within the team's `box`, whose base has just gained the `pieces`.
+  // The second is for the gaps.
+  Onsets survey_base(const Survey& survey, const Box3& box, std::span<const Box3> pieces,
+                     Findings& findings);
   Onsets survey_staircases(const Survey& survey, std::span<const Box3> flights);
 
-  // What survey_box() has newly found at rest moves at step 0 in here.
-  const Onsets& settling() const { return settling_; }
+  // The settled blocks move at step 0 in here.
+  Onsets settling(const Findings& findings) const { return {grid_, covered_, findings.settled, 0}; }
 
  private:
   // What the last look found. A block that rested is stale once a change may have reached it.
   enum class Block : std::uint8_t { kMoved, kRests, kStale };
 
   Block& operator[](const Point3& block) { return found_[ordinal_in(covered_, block)]; }
+  void survey_piece(const Survey& survey, const Box3& box, const Box3& piece, Findings& findings);
   Onsets spread_from(std::vector<Point3> moving, const Survey& survey);
 
   Grid grid_;
@@ -44,7 +56,6 @@ class RestMap {
   Threads& threads_;
   Box3 covered_;
   std::vector<Block> found_;
-  Onsets settling_{grid_};
 };
 
 }  // namespace polder::stencil

@@ -4,10 +4,13 @@
 
 #include <sstream>
 
+#include "stencil/migration/header_of_0_3.hpp"
+
 namespace polder::stencil {
 namespace {
 
 constexpr std::string_view kAdvance = "advance(";
+constexpr std::string_view kCourse = "course ";
 
 std::string start_of_name(std::string_view stencil, const Grid& grid) {
   return fmt::format("stencil {} {} ", stencil, describe(grid.bounds, 3 - grid.first_axis));
@@ -47,13 +50,38 @@ std::string name_of_field(std::size_t number, core::FieldKind kind) {
   return fmt::format("stencil field {} of kind {}", number, static_cast<int>(kind));
 }
 
-std::string site_of_advance(Index steps, std::string_view file) {
-  return fmt::format("{}{}) at {}", kAdvance, steps, file.substr(file.rfind('/') + 1));
+std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file) {
+  const std::string course =
+      fmt::format("{}{}.{} of ", kCourse, static_cast<int>(call.opening), call.reach);
+  return fmt::format("{}{}{}) at {}", names_all ? course : "", kAdvance, call.steps,
+                     file.substr(file.rfind('/') + 1));
 }
 
 std::optional<Index> steps_in(std::string_view site) {
+  if (site.starts_with(kCourse)) site.remove_prefix(std::min(site.find(kAdvance), site.size()));
   if (!site.starts_with(kAdvance)) return std::nullopt;
   return std::stoll(std::string(site.substr(kAdvance.size())));
+}
+
+std::optional<AdvanceCall> call_in(std::string_view site) {
+  const std::optional<Index> steps = steps_in(site);
+  if (!steps || !site.starts_with(kCourse)) return std::nullopt;
+  const auto number_at = [&](std::size_t at) { return std::stoll(std::string(site.substr(at))); };
+  return AdvanceCall{*steps, static_cast<Opening>(number_at(kCourse.size())),
+                     number_at(site.find('.') + 1)};
+}
+
+// It starts with a size of 0, which the releases up to 0.3.0 never wrote.
+std::string encode_header(const SavedHeader& header) {
+  return encode(std::pair(std::uint32_t{0}, encode(header).header)).header;
+}
+
+SavedHeader take_header(Bytes& saved, const Reader& reader) {
+  if (load_unaligned<std::uint32_t>(saved.data()) != 0) {
+    return migration::take_header_of_0_3(saved, reader);
+  }
+  saved = saved.subspan(sizeof(std::uint32_t));
+  return take_part<SavedHeader>(saved);
 }
 
 }  // namespace polder::stencil

@@ -7,7 +7,8 @@
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "polder/stencil_core.hpp"
-#include "stencil/census.hpp"
+#include "stencil/planner_tree.hpp"
+#include "stencil/schedule.hpp"
 
 namespace polder::stencil {
 
@@ -29,31 +30,40 @@ std::optional<Plan> plan_in(std::string_view name, std::string_view stencil, con
 std::string name_of_field(std::string_view stencil, std::string_view field, core::FieldKind kind);
 std::string name_of_field(std::size_t number, core::FieldKind kind);
 
-// Workers compare their loops' sites, and unequal steps could make equally many legs.
-std::string site_of_advance(Index steps, std::string_view file);
+// Workers compare their loops' sites, and unequal calls could make equally many supersteps. A job
+// that 0.3.0 or an earlier release began names only the steps.
+std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file);
 std::optional<Index> steps_in(std::string_view site);
+std::optional<AdvanceCall> call_in(std::string_view site);  // if it names all
 
-// A worker's bytes start with this.
-struct SavedTeams {
-  std::vector<int> captains;  // that hold the cells
-  bool are_even = false;      // as in Stencil
-  POLDER_FIELDS(captains, are_even)
+// How far the cells are on their way to other teams, or to another program's schedule.
+struct Regrouping {
+  Index legs = 0;  // in which the planners have made for equal areas
+  bool is_inherited = false;
+  POLDER_FIELDS(legs, is_inherited)
 };
 
-// A captain's go on with this, and then its box of each field and record as cargo.
+// A worker's bytes start with this. With `plans`, its box of each field and record follows.
 struct SavedHeader {
-  std::uint32_t version = 1;
-  Cuts::State cuts;
-  Census::Progress census;
-  POLDER_FIELDS(version, cuts, census)
+  Teams::Pattern holders;  // of the cells
+  Regrouping regrouping;
+  std::optional<PlannerTree::State> plans;
+  bool has_schedule_of_0_3 = false;
+  POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3)
 };
 
-// Each of the two comes after its size in 4 bytes.
-template <class Part>
-std::string with_size(const Part& part) {
-  return encode(encode(part).header).header;
-}
+// Who opens a save.
+struct Reader {
+  Grid grid;
+  const Teams& teams;
+  int rank = 0;
+  Index stride_of_0_3 = 0;
+};
 
+std::string encode_header(const SavedHeader& header);
+SavedHeader take_header(Bytes& saved, const Reader& reader);
+
+// A part comes after its size in 4 bytes.
 template <class Part>
 Part take_part(Bytes& saved) {
   const auto size = load_unaligned<std::uint32_t>(saved.data());

@@ -45,7 +45,8 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
 }
 
 void Sketch::copy_cells() {
-  const Box3 reached = grown(slice_.box, grid_.travel(1), grid_.travel(1));
+  const Box3 reached =
+      overlap(grown(slice_.box, grid_.travel(1), grid_.travel(1)), canvas_.window());
   for (std::size_t field = 0; field < now_.size(); ++field) {
     const bool is_record = canvas_.fields()[field].kind == core::FieldKind::kRecord;
     for_each_row_of(field, is_record ? slice_.box : reached,

@@ -6,15 +6,20 @@
 #include "model/errors.hpp"
 #include "model/operations.hpp"
 #include "os/process/cores.hpp"
-#include "stencil/captain.hpp"
+#include "stencil/cell_owner.hpp"
 #include "stencil/inheritance.hpp"
 #include "stencil/likeness.hpp"
+#include "stencil/migration/schedule_of_0_3.hpp"
 
 namespace polder::stencil {
 namespace {
 
 constexpr Index kMostExtent = Index{1} << 20;  // so that no count of cells overflows
 constexpr Index kMostReach = 1024;
+
+// The bits of a state that 0.3.0 declared as a bool, and so left without the second.
+constexpr std::byte kHasAdvanced{1};
+constexpr std::byte kIsAfter03{2};
 
 // The copy of keep().
 class Spare : public core::Keepsake {
@@ -44,6 +49,37 @@ void run_loop(core::Worker& worker, int level, Index count, core::Site site, Bod
   }
 }
 
+// Whether teams may run on from that superstep into the next. Now and then they may not, so that
+// the cuts can jump. Callbacks that count must say how far they have settled.
+bool runs_on(const Course& course, Index superstep, const core::RawRules& rules) {
+  constexpr Index kSuperstepsBetweenJumps = 32;
+  const bool may_count = rules.prepare || rules.watch || rules.settle || rules.has_checked_views;
+  return (rules.settle_before || !may_count) && superstep >= 0 &&
+         superstep + 1 < course.supersteps && (superstep + 1) % kSuperstepsBetweenJumps != 0 &&
+         course.legs_of(superstep).front().steps > 0;
+}
+
+// Of a superstep's legs, and of the kMostLegsAhead after them. A cut may jump where nobody can have
+// run ahead. Of the next advance it is only known that it starts so.
+std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach,
+                                     const core::RawRules& rules) {
+  using Motion = Prospect::Motion;
+  const std::size_t count = course.legs_of(superstep).size() + PlannerTree::kMostLegsAhead;
+  std::vector<Prospect> prospects;
+  for (; superstep < course.supersteps && prospects.size() < count; ++superstep) {
+    const std::vector<Leg> legs = course.legs_of(superstep);
+    const bool starts_flat = !runs_on(course, superstep - 1, rules);
+    for (const Leg& leg : legs) {
+      const bool is_flat = starts_flat && leg.first == legs.front().first;
+      prospects.push_back({is_flat ? Motion::kJump : Motion::kCreep, leg.steps * reach});
+    }
+  }
+  const Index travel = prospects.back().travel;
+  prospects.push_back({Motion::kJump, travel});
+  prospects.resize(count, {Motion::kCreep, travel});
+  return prospects;
+}
+
 class Stencil : public core::Stencil, public core::Keepsake {
  public:
   Stencil(core::Worker& worker, std::string_view name, const Plan& plan,
@@ -51,12 +87,12 @@ class Stencil : public core::Stencil, public core::Keepsake {
       : worker_(worker),
         name_(name),
         grid_(plan.grid),
-        has_threads_(plan.options.threads),
         teams_(teams_of(worker, worker.seat_starts(), plan.options.threads)),
-        rhythm_(grid_, first_teams(plan.options.threads), plan.options),
+        holders_(teams_.pattern()),
+        options_(plan.options),
         spare_(std::move(spare)),
-        has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
-                                           core::bytes_of(false))) {}
+        history_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
+                                      core::bytes_of(kIsAfter03))) {}
 
   std::size_t add_field(core::FieldSpec spec) override {
     if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
@@ -80,7 +116,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (!states) return;
     const core::FieldSpec& heir = fields_.at(field);
     refusing([&] {
-      if (!inheritance_) inheritance_.emplace(*states, name_, grid_, worker_.rank());
+      if (!inheritance_) inheritance_.emplace(*states, name_, grid_);
       inheritance_->assign(field, heir, saved_as.empty() ? heir.name : saved_as);
     });
   }
@@ -96,8 +132,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const int rank = worker_.rank();
     const int workers = teams_.is_captain(rank) ? teams_.size(teams_.team_of(rank)) : 1;
     const auto cores = static_cast<int>(usable_cores());
-    const bool is_on_its_own = worker_.job_id() == 0 && worker_.group_size(0) == 1;
-    return is_on_its_own && has_threads_ ? cores : std::min(workers, cores);
+    const bool is_alone = options_.threads && worker_.job_id() == 0 && worker_.group_size(0) == 1;
+    return is_alone ? cores : std::min(workers, cores);
   }
 
   core::RawSlice own(core::StepId step) override {
@@ -128,20 +164,40 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (std::ranges::count(fields_, core::FieldKind::kStepped, &core::FieldSpec::kind) == 0) {
       worker_.fail("advance() needs a field to step");
     }
+    if (rules.settle && rules.settle_before) {
+      worker_.fail("advance() takes either `settle` or `settle_before`, but not both");
+    }
+    if (rules.reach < 0 || rules.reach > std::max(grid_.reach, kMostReachOfRules)) {
+      worker_.fail(
+          fmt::format("the reach of an advance's rules must be from 0 to {}. Declare a "
+                      "greater one with the stencil",
+                      kMostReachOfRules));
+    }
     take_inheritance();
-    const std::string call = site_of_advance(steps, site.file);
-    site.file = call;
-    const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
-    const Opening opening = rules.rests ? Opening::kEmptyAndShortLegs : Opening::kShortLegs;
-    const Rhythm::Course course(rhythm_, steps, is_first ? opening : Opening::kNone);
+    const std::byte history = worker_.get_state({}, history_).front();
+    const bool is_after_0_3 = (history & kIsAfter03) != std::byte{};
+    const Opening opening = rules.rests ? Opening::kByWorkAndSpeed : Opening::kBySpeed;
+    const AdvanceCall call{steps,
+                           (history & kHasAdvanced) == std::byte{} ? opening : Opening::kNone,
+                           std::max(rules.reach, grid_.reach)};
+    const std::string name = site_of_advance(call, is_after_0_3, site.file);
+    site.file = name;
+    const Course course = schedule(!is_after_0_3).course(call);
     bool has_new_rules = true;
-    run_loop(worker_, 0, course.legs(), site, [&](core::Iteration at) {
+    run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
       count_in_pod(site);
       worker_.view_keepsake(at.step);
-      worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
-      if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
-      const Leg leg = course[at.number];
-      worker_.run_once([&] { former_teams_ ? regroup(at, leg, rules) : take(at, leg, rules); });
+      worker_.set_state(at.step, history_, core::bytes_of(history | kHasAdvanced), false);
+      if (owner() && std::exchange(has_new_rules, false)) owner()->forget_rest();
+      worker_.run_once([&] {
+        take(at, {at.step,
+                  rules,
+                  {grid_.bounds, grid_.first_axis, call.reach},
+                  course.legs_of(at.number),
+                  prospects_from(course, at.number, call.reach, rules),
+                  runs_on(course, at.number, rules) ? course.legs_of(at.number + 1)
+                                                    : std::vector<Leg>{}});
+      });
     });
   }
 
@@ -157,34 +213,39 @@ class Stencil : public core::Stencil, public core::Keepsake {
     take_inheritance();
     owned_in_ = {};
     if (!worker_.view_keepsake(step)) return;
-    if (captain() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
+    if (owner() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
     if (const auto likeness = likeness_.lock()) likeness->copy_all();
     load(bytes_in(spare_->bytes));
   }
 
   std::vector<Bytes> save() override {
     take_inheritance();
-    auto parts = captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
-    saved_teams_ = with_size(SavedTeams{holders().captains(), are_even_});
-    parts.insert(parts.begin(), bytes_in(saved_teams_));
+    const SavedHeader header{holders_, regrouping_, owner_ ? owner_->plans() : std::nullopt,
+                             has_schedule_of_0_3_};
+    auto parts = header.plans ? owner_->pack_cells(packer_) : std::vector<Bytes>{};
+    saved_header_ = encode_header(header);
+    parts.insert(parts.begin(), bytes_in(saved_header_));
     return parts;
   }
 
   void load(Bytes saved) override {
     stand_in_.reset();
     if (saved.empty()) return;
-    auto [captains, are_even] = take_part<SavedTeams>(saved);
-    are_even_ = are_even;
-    if (captains != holders().captains()) {
-      captain_.reset();
+    SavedHeader header = take_header(saved, reader());
+    regrouping_ = header.regrouping;
+    const bool is_other_schedule = has_schedule_of_0_3_ != header.has_schedule_of_0_3;
+    has_schedule_of_0_3_ = header.has_schedule_of_0_3;
+    if (is_other_schedule || header.holders != holders_) {
+      holders_ = header.holders;
+      owner_.reset();
       former_teams_.reset();
-      if (captains != teams_.captains()) former_teams_ = teams_.led_by(std::move(captains));
+      if (holders_ != teams_.pattern()) former_teams_ = teams_.in_pattern(holders_);
     }
-    if (!saved.empty()) captain()->load(saved);
+    if (header.plans) owner()->load(std::move(*header.plans), saved);
   }
 
   std::uint64_t digest_of_sample(std::uint64_t seed) const override {
-    return captain_ ? captain_->digest_of_sample(seed) : 0;
+    return owner_ ? owner_->digest_of_sample(seed) : 0;
   }
 
  private:
@@ -197,8 +258,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (!inheritance_) return;
     const Inheritance inheritance = *std::exchange(inheritance_, std::nullopt);
     refusing([&] {
-      load(bytes_in(inheritance.cells(fields_, teams_)));
-      spare_->bytes = inheritance.kept_copy(fields_, teams_);
+      load(bytes_in(inheritance.cells(fields_, reader())));
+      spare_->bytes = inheritance.kept_copy(fields_, reader());
     });
   }
 
@@ -207,12 +268,17 @@ class Stencil : public core::Stencil, public core::Keepsake {
     return teams_of(worker_, worker_.first_seat_starts(), threads);
   }
 
+  const Schedule& schedule(bool is_of_0_3) const {
+    return is_of_0_3 ? schedule_of_0_3_ : schedule_;
+  }
+  Reader reader() const { return {grid_, teams_, worker_.rank(), schedule_of_0_3_.stride}; }
+
   const Teams& holders() const { return former_teams_ ? *former_teams_ : teams_; }
 
   core::RawSlice cells() {
-    if (!captain()) return {.now = nowhere_, .next = nowhere_};
-    const core::RawSlice slice = captain()->own();
-    worker_.run_once([&] { captain()->load_constants(); });
+    if (!owner()) return {.now = nowhere_, .next = nowhere_};
+    const core::RawSlice slice = owner()->own();
+    worker_.run_once([&] { owner()->load_constants(); });
     return slice;
   }
 
@@ -224,70 +290,96 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   // Null on a worker that only lends its core.
-  Captain* captain() { return captain_among(holders()); }
+  CellOwner* owner() { return owner_if(holders().is_captain(worker_.rank())); }
 
-  Captain* captain_among(const Teams& teams) {
-    const int rank = worker_.rank();
+  CellOwner* owner_if(bool is_needed) {
     is_in_use_ = true;
-    if (!captain_ && teams.is_captain(rank)) {
-      captain_ = std::make_unique<Captain>(worker_, grid_, teams, threads(), rhythm_, fields_);
+    if (!owner_ && is_needed) {
+      owner_ = std::make_unique<CellOwner>(worker_, grid_, holders(), threads(),
+                                           schedule(has_schedule_of_0_3_).stride, fields_);
     }
-    return captain_.get();
+    return owner_.get();
   }
 
-  void take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
-            const Cuts* goal = nullptr) {
-    if (captain()) {
-      captain()->take(at, leg, rules, goal);
-      if (rules.settle) rules.settle(at);
+  // All of a superstep.
+  void take(core::Iteration at, const CellOwner::Stint& stint) {
+    if (regrouping_.is_inherited) {
+      // The plans are for another schedule. These legs are as many on any number of machines.
+      const std::vector<Leg> no_steps(PlannerTree::kMostLegsAhead + 2, {stint.legs.front().first});
+      regroup({stint.step, stint.rules, stint.grid, no_steps});
+    }
+    if (former_teams_ || regrouping_.legs > 0) {
+      regroup(stint);
     } else {
-      pass_alone(at);
+      take_or_pass(stint);
+    }
+    if (owner_ && stint.rules.settle) stint.rules.settle(at);
+    if (owner_ && stint.rules.settle_before) stint.rules.settle_before(at, stint.legs.back().end());
+    if (!holders().is_captain(worker_.rank())) owner_.reset();
+  }
+
+  void take_or_pass(const CellOwner::Stint& stint) {
+    if (owner()) return owner()->take(stint);
+    for (std::size_t leg = 0; leg < stint.legs.size(); ++leg) pass_alone(stint.step);
+  }
+
+  // Nobody knows where all the cuts have drifted to, so they first go where all can tell. The last
+  // leg then takes the cells to today's teams.
+  void regroup(CellOwner::Stint stint) {
+    const std::vector<Prospect> prospects(PlannerTree::kMostLegsAhead + 1,
+                                          {Prospect::Motion::kToEqualAreas});
+    stint.prospects = prospects;
+    stint.later_legs = {};
+    for (const std::span legs = stint.legs; const Leg& leg : legs) {
+      stint.legs = {&leg, 1};
+      const bool are_equal = regrouping_.legs++ > PlannerTree::legs_ahead(holders().count());
+      are_equal&&& leg == &legs.back() ? hand_over(stint) : take_or_pass(stint);
     }
   }
 
-  // A new captain does not know where the cuts have drifted to, so they first go where it can tell.
-  void regroup(core::Iteration at, const Leg& leg, const core::RawRules& rules) {
-    const Cuts before(grid_, *former_teams_);
-    are_even_ = !are_even_;
-    if (are_even_) return take(at, leg, rules, &before);
-
-    const Teams both = former_teams_->split_at(teams_);
-    const Cuts after(grid_, teams_);
-    const Cuts goal = after.among(both);
-    if (captain_among(both)) captain_->join(both, before.among(both));
-    take(at, leg, rules, &goal);
-    teams_.is_captain(worker_.rank()) ? captain_->join(teams_, after) : captain_.reset();
+  void hand_over(const CellOwner::Stint& stint) {
+    if (owner() || owner_if(teams_.is_captain(worker_.rank()))) {
+      owner_->hand_over(stint, holders(), teams_);
+    } else {
+      pass_alone(stint.step);
+    }
     former_teams_.reset();
+    holders_ = teams_.pattern();
+    regrouping_ = {};
   }
 
-  void pass_alone(core::Iteration at) {
-    worker_.begin_swap(at.step, {}, {});
-    worker_.end_swap(at.step);
+  void pass_alone(core::StepId step) {
+    worker_.begin_swap(step, {}, {});
+    worker_.end_swap(step);
   }
 
-  // A leg counts as a superstep of the pod too, in its status and for `--save-every pod=N`.
+  // A superstep counts as one of the pod too, in its status and for `--save-every pod=N`.
   void count_in_pod(core::Site site) {
     const int pod_level = static_cast<int>(worker_.shape().size()) - 1;
     if (pod_level > 0)
-      run_loop(worker_, pod_level, 1, site, [&](core::Iteration at) { pass_alone(at); });
+      run_loop(worker_, pod_level, 1, site, [&](core::Iteration at) { pass_alone(at.step); });
   }
 
   core::Worker& worker_;
   std::string name_;
   Grid grid_;
-  bool has_threads_;
   Teams teams_;
-  // Hold the cells after a resume on another number of machines, for two more legs.
+  // Hold the cells for the first legs after a resume on another number of machines.
   std::optional<Teams> former_teams_;
-  bool are_even_ = false;  // the first of those has given them equal areas
-  Rhythm rhythm_;
+  Teams::Pattern holders_;  // of those if there are any, or else of teams_
+  Regrouping regrouping_;
+  StencilOptions options_;
+  Schedule schedule_ = plan_schedule(grid_, first_teams(options_.threads), options_);
+  Schedule schedule_of_0_3_ =
+      migration::schedule_of_0_3(grid_, first_teams(options_.threads), options_);
+  bool has_schedule_of_0_3_ = false;  // as the history says, which cannot be read while loading
   std::shared_ptr<Spare> spare_;
-  core::StateId has_advanced_;
+  core::StateId history_;
   std::vector<core::FieldSpec> fields_;
   std::vector<std::byte*> nowhere_;  // by field
   std::optional<Inheritance> inheritance_;
   bool is_in_use_ = false;
-  std::unique_ptr<Captain> captain_;
+  std::unique_ptr<CellOwner> owner_;
   core::StepId owned_in_{};
   std::weak_ptr<Likeness> likeness_;  // which the worker holds while that superstep may leave
   std::function<void(std::size_t)> before_change_ = [this](std::size_t field) {

@@ -25,13 +25,6 @@ constexpr Index kManyTilesForEachThread = 32;
 
 }  // namespace
 
-Sweep::Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg)
-    : grid_(grid), canvas_(canvas), rules_(rules), leg_(leg) {
-  for (Index step = 0; step < leg.steps; ++step) {
-    watched_.push_back(rules.watches && rules.watches(leg.first + step));
-  }
-}
-
 std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
   Box3 covered;  // by the tiles, at the first step
   for (Index step = 0; step < leg_.steps; ++step) {
@@ -121,7 +114,7 @@ void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& ow
 
 void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   const auto slice_of = [&](const Box3& cells, Index steps_ahead) {
-    core::RawSlice slice = canvas_.slice(cells, steps_ahead);
+    core::RawSlice slice = canvas_.slice(cells, steps_ahead_ + steps_ahead);
     slice.owned = overlap(cells, owned);
     slice.step = leg_.first + step;
     return slice;
@@ -146,7 +139,7 @@ void Sweep::record_rest(const Box3& cells, std::span<const Box3> moving) const {
   std::vector<Box3> settling;
   settling_->find_moving(cells, 0, settling);
   for (const Box3& part : difference(settling, moving)) {
-    core::RawSlice slice = canvas_.slice(part);
+    core::RawSlice slice = canvas_.slice(part, steps_ahead_);
     slice.step = leg_.first;
     const Sketch sketch(grid_, canvas_, slice);
     rules_.kernel(sketch.slice());

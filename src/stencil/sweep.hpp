@@ -8,7 +8,7 @@
 
 #include "stencil/canvas.hpp"
 #include "stencil/onsets.hpp"
-#include "stencil/rhythm.hpp"
+#include "stencil/schedule.hpp"
 #include "stencil/wavefront.hpp"
 #include "stencil/zones.hpp"
 
@@ -16,7 +16,15 @@ namespace polder::stencil {
 
 class Sweep {
  public:
-  Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg);
+  // The leg begins `steps_ahead` of the canvas's present. `watched` is by step of the leg.
+  Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg,
+        Index steps_ahead, const std::vector<bool>& watched)
+      : grid_(grid),
+        canvas_(canvas),
+        rules_(rules),
+        leg_(leg),
+        steps_ahead_(steps_ahead),
+        watched_(watched) {}
 
   // Cells that rest take the first step for their records alone, where they are `settling`. The
   // caller's thread first does `errand`.
@@ -45,9 +53,10 @@ class Sweep {
   const Canvas& canvas_;
   const core::RawRules& rules_;
   Leg leg_;
+  Index steps_ahead_;
+  const std::vector<bool>& watched_;
   const Onsets* onsets_ = nullptr;    // of the present zone
   const Onsets* settling_ = nullptr;  // the same, or null if there is nothing to record
-  std::vector<bool> watched_;         // by step
   std::atomic<Index> useful_cells_ = 0;
   std::atomic<Index> repeated_cells_ = 0;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 namespace polder::stencil {
@@ -18,6 +19,14 @@ class Teams {
   int pod_count() const { return ranks_ / pod_size_; }
   std::size_t team_of(int rank) const;
   bool is_captain(int rank) const { return captain(team_of(rank)) == rank; }
+
+  // Where the teams [first, end) are halved: between pods, if they have several. Saves rest on it.
+  std::size_t middle(std::size_t first, std::size_t end) const;
+
+  // The captains' places in their pods, for each run of so many pods that are alike.
+  using Pattern = std::vector<std::pair<int, std::vector<int>>>;
+  Pattern pattern() const;
+  Teams in_pattern(const Pattern& pattern) const;  // of the same ranks
 
   const std::vector<int>& captains() const { return captains_; }
   Teams led_by(std::vector<int> captains) const;  // of the same ranks

@@ -22,6 +22,7 @@ void Threads::serve() {
     if (closing_) return;
     const std::function<void()>& job = *job_;
     ++busy_;
+    std::fesetenv(&arithmetic_);
     lock.unlock();
     attempt(job);
     lock.lock();
@@ -42,6 +43,7 @@ void Threads::run(const std::function<void()>& job, const std::function<void()>&
   std::unique_lock lock(mutex_);
   job_ = &job;
   ++jobs_;
+  std::fegetenv(&arithmetic_);
   lock.unlock();
   posted_.notify_all();
   if (errand) attempt(errand);

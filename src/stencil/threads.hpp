@@ -1,6 +1,7 @@
 // The threads with which one worker steps its cells.
 #pragma once
 
+#include <cfenv>
 #include <condition_variable>
 #include <exception>
 #include <functional>
@@ -31,6 +32,7 @@ class Threads {
   std::condition_variable posted_;
   std::condition_variable ended_;
   const std::function<void()>* job_ = nullptr;  // null once it is too late to join
+  std::fenv_t arithmetic_{};  // the caller's, so that no result depends on the thread
   std::uint64_t jobs_ = 0;
   int busy_ = 0;
   bool closing_ = false;

@@ -66,8 +66,9 @@ class Zones {
   // The cells that take no step of their pyramid.
   std::vector<Box3> lowest_stair(const Box3& box) const;
 
- private:
   Frustum pyramid(const Box3& box) const;
+
+ private:
   Box3 above_stairs(const Box3& box) const;
 
   Grid grid_;

@@ -368,7 +368,8 @@ void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
                         std::span<const int> sources) {
   view_keepsake(step);
   effect(step, [&](LoopFrame& frame) {
-    POLDER_ASSERT(frame.phase == LoopFrame::Phase::kRunning);
+    POLDER_ASSERT(frame.phase != LoopFrame::Phase::kArrived);
+    frame.phase = LoopFrame::Phase::kRunning;  // a superstep may have several swaps
     supersteps_.begin_swap(frame, packets, sources);
   });
 }

@@ -1,169 +1,241 @@
-// Cuts, legs and the census at the sizes of real fleets, with no cells.
+// Cuts, legs and planners at the sizes of real fleets, with no cells.
 #include <gtest/gtest.h>
 
+#include <random>
 #include <utility>
 
-#include <numeric>
-
-#include "stencil/census.hpp"
-#include "stencil/rhythm.hpp"
+#include "model/codec.hpp"
+#include "stencil/migration/schedule_of_0_3.hpp"
+#include "stencil/planner_tree.hpp"
 #include "stencil/zones.hpp"
 
 namespace polder::stencil {
 namespace {
 
+using Motion = Prospect::Motion;
+
 constexpr Index kSide = 34'000;
+constexpr Index kStride = 40;
 const Grid kGrid{{{}, {1, kSide, kSide}}, 1, 1};
 
-// 64 pods of 64 ranks.
-Teams fleet(int machines_in_pod) {
+// Pods of 64 ranks.
+Teams fleet(int machines_in_pod, int pods = 64) {
   std::vector<int> starts;
-  for (int seat = 0; seat < 64 * machines_in_pod; ++seat)
+  for (int seat = 0; seat < pods * machines_in_pod; ++seat)
     starts.push_back(seat * 64 / machines_in_pod);
-  return {4096, 64, starts, true};
+  return {64 * pods, 64, starts, true};
 }
 
-void expect_tiling(const Cuts& cuts, const Teams& teams) {
-  Index cells = 0;
-  for (std::size_t team = 0; team < teams.count(); ++team) {
-    cells += cuts.box(team).size();
-    ASSERT_TRUE(kGrid.bounds.covers(cuts.box(team)));
-    for (std::size_t other = 0; other < team; ++other) {
-      ASSERT_TRUE(overlap(cuts.box(team), cuts.box(other)).empty());
-    }
-  }
-  EXPECT_EQ(cells, kGrid.bounds.size());
+LoadReport wet(const Box3& box, Pace pace = {}) {
+  LoadReport report{.box = box, .pace = pace};
+  report.activity.fill(255);
+  return report;
 }
 
-// Holds one census among all teams, of which each reports `report(team)`. Returns each one's cuts.
-std::vector<Cuts> after_census(const Teams& teams, const Cuts& before, auto report) {
-  std::vector<Census> censuses;
-  for (std::size_t team = 0; team < teams.count(); ++team) {
-    censuses.emplace_back(kGrid, teams.count(), team, std::chrono::seconds(1));
-    censuses.back().begin_if_due([&] { return report(team); });
+// All teams' planners, and the post between them.
+struct Planners {
+  explicit Planners(Teams all) : teams(std::move(all)) {
+    for (const int rank : teams.captains()) trees.emplace_back(kGrid, teams, rank, kStride);
   }
-  for (Index stage = 1; stage < Census::legs_to_act(teams.count()); ++stage) {
-    const std::vector<Census> senders = censuses;
-    for (std::size_t to = 0; to < teams.count(); ++to) {
-      for (std::size_t from = 0; from < teams.count(); ++from) {
-        censuses[to].receive(from, senders[from].reports_for(to));
+
+  const Move& move(std::size_t team) const { return trees[team].itinerary().own; }
+
+  // Each team reports `report(team, box)`.
+  void take_legs(Index legs, const Prospect& prospect, auto report) {
+    const std::vector prospects(PlannerTree::kMostLegsAhead + 1, prospect);
+    for (; legs > 0; --legs) {
+      std::vector<PlannerTree::Post> posts;
+      std::vector<Box3> next;
+      for (std::size_t team = 0; team < trees.size(); ++team) {
+        next.push_back(move(team).next);
+        posts.push_back(trees[team].write(report(team, move(team).box), prospects));
       }
-      censuses[to].end_exchange();
+      for (std::size_t team = 0; team < trees.size(); ++team) {
+        most_sources = std::max(most_sources, posts[team].sources.size());
+        for (const int source : posts[team].sources) {
+          auto notes = posts[teams.team_of(source)].notes.extract(teams.captain(team));
+          ASSERT_TRUE(notes);
+          trees[team].read(source, std::move(notes.mapped()));
+        }
+        ASSERT_EQ(move(team).box, next[team]);
+      }
+      for (const PlannerTree::Post& post : posts) ASSERT_TRUE(post.notes.empty());
     }
   }
-  std::vector<Cuts> cuts(teams.count(), before);
-  for (std::size_t team = 0; team < teams.count(); ++team) {
-    censuses[team].aim_if_complete(cuts[team]);
-    cuts[team].swing(0);
-  }
-  return cuts;
-}
 
-TEST(Plan, TilesTheGridWithCompactBoxesAsTheCutsSwing) {
+  void fit(auto report) {
+    take_legs(PlannerTree::legs_to_fit(trees.size()), {Motion::kJump}, report);
+  }
+
+  // And each team knows all from whom it gets cells, and all to whom it gives some.
+  void expect_tiling() const {
+    Index cells = 0;
+    std::vector<Move> all;
+    for (std::size_t team = 0; team < trees.size(); ++team) {
+      cells += move(team).next.size();
+      ASSERT_TRUE(kGrid.bounds.covers(move(team).next));
+      for (const Move& other : all) ASSERT_TRUE(overlap(move(team).next, other.next).empty());
+      all.push_back(move(team));
+    }
+    EXPECT_EQ(cells, kGrid.bounds.size());
+    for (std::size_t team = 0; team < trees.size(); ++team) {
+      ASSERT_EQ(encode(trees[team].itinerary().partners).header,
+                encode(itinerary_among(kGrid, kStride, all[team], all).partners).header);
+    }
+  }
+
+  Teams teams;
+  std::vector<PlannerTree> trees;
+  std::size_t most_sources = 0;
+};
+
+const auto kAllWet = [](std::size_t, const Box3& box) { return wet(box); };
+
+TEST(Plan, StartsWithCompactBoxes) {
   for (const int machines_in_pod : {3, 15, 64}) {
-    const Teams teams = fleet(machines_in_pod);
-    Cuts cuts(kGrid, teams);
-    for (std::size_t team = 0; team < teams.count(); ++team) {
-      const auto [least, most] = std::minmax({cuts.box(team).extent(1), cuts.box(team).extent(2)});
+    for (const Box3& box : Cuts::equal(kGrid, fleet(machines_in_pod)).boxes(kGrid.bounds)) {
+      const auto [least, most] = std::minmax({box.extent(1), box.extent(2)});
       EXPECT_LE(most, 3 * least + 3);
     }
-    for (int leg = 0; leg < 2; ++leg) {
-      cuts.swing(140);
-      expect_tiling(cuts, teams);
-    }
   }
+}
+
+TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
+  std::mt19937 random(1);
+  const auto wild = [&](std::size_t, const Box3& box) {
+    LoadReport report{
+        box, {}, {static_cast<float>(random() % 9), static_cast<float>(random() % 9)}};
+    std::fill_n(report.activity.begin(), random() % 65, box.begin[1] < kSide / 3 ? 255 : 3);
+    return report;
+  };
+  for (const Teams& teams : {fleet(1, 2), fleet(11, 3), fleet(3), fleet(19, 29)}) {
+    Planners planners(teams);
+    for (int leg = 0; leg < 14; ++leg) {
+      planners.take_legs(1, {leg % 3 == 0 ? Motion::kJump : Motion::kCreep, kStride}, wild);
+      planners.expect_tiling();
+    }
+    planners.take_legs(PlannerTree::legs_ahead(teams.count()), {Motion::kCreep, kStride}, wild);
+    for (std::size_t team = 0; team < teams.count(); ++team) {
+      const Box3 sure = kGrid.inset(planners.move(team).box, kStride);
+      EXPECT_EQ(overlap(planners.move(team).next, sure), sure);
+    }
+    planners.take_legs(PlannerTree::legs_ahead(teams.count()) + 1, {Motion::kToEqualAreas}, wild);
+    const std::vector<Box3> equal = Cuts::equal(kGrid, teams).boxes(kGrid.bounds);
+    for (std::size_t team = 0; team < teams.count(); ++team)
+      EXPECT_EQ(planners.move(team).box, equal[team]);
+  }
+}
+
+TEST(Plan, LetsNoTeamHearFromManyOrSaveMuch) {
+  Planners planners(fleet(12));
+  planners.take_legs(8, {Motion::kCreep, kStride}, kAllWet);
+  EXPECT_LE(planners.most_sources, 32);
+  for (const PlannerTree& tree : planners.trees) {
+    const PlannerTree::State state = tree.state();
+    EXPECT_LT(encode(state).header.size(), state.planners.empty() ? 1'500 : 20'000);
+  }
+  EXPECT_LT(encode(planners.teams.pattern()).header.size(), 100);
 }
 
 TEST(Plan, SendsEachEdgeOneWay) {
-  const Teams teams = fleet(3);
-  Cuts cuts(kGrid, teams);
-  for (int leg = 0; leg < 2; ++leg) cuts.swing(140);  // from then on they swing about their aims
-  Cuts next = cuts;
-  next.swing(140);
-  const Zones zones(kGrid, 140);
+  Planners planners(fleet(3));
+  planners.take_legs(8, {Motion::kCreep, kStride}, kAllWet);
+  const Zones zones(kGrid, kStride);
   Index sent = 0;
   Index edges = 0;
-  for (std::size_t from = 0; from < teams.count(); ++from) {
-    edges += cuts.box(from).extent(1) + cuts.box(from).extent(2);
-    for (std::size_t to = 0; to < teams.count(); ++to) {
-      if (to == from) continue;
-      const Manifest manifest = zones.manifest(cuts.box(from), next.box(to));
+  for (const PlannerTree& tree : planners.trees) {
+    const Box3& box = tree.itinerary().own.box;
+    edges += box.extent(1) + box.extent(2);
+    for (const Move& partner : tree.itinerary().partners) {
+      const Manifest manifest = zones.manifest(box, partner.next);
       EXPECT_TRUE(manifest.flat.empty());
       for (const Box3& flight : manifest.staircase) sent += flight.size();
     }
   }
-  EXPECT_LT(sent, edges * 140 * 11 / 10);
+  EXPECT_LT(sent, edges * kStride * 11 / 10);
 }
 
-TEST(Plan, GivesAllTeamsTheSameCutsInProportionToTheirSpeeds) {
-  const Teams teams = fleet(3);
-  const Cuts even(kGrid, teams);
-  const auto speed = [](std::size_t team) { return team % 5 == 0 ? 1.0 : 2.0; };
-  const std::vector<Cuts> cuts = after_census(teams, even, [&](std::size_t team) {
-    Report report{even.box(team), speed(team)};
-    report.moving.fill(255);
-    return report;
-  });
-  expect_tiling(cuts[0], teams);
+TEST(Plan, SharesTheGridInProportionToTheSpeeds) {
+  Planners planners(fleet(3));
+  const auto speed = [](std::size_t team) { return team % 5 == 0 || team < 40 ? 1.0F : 2.0F; };
+  planners.fit([&](std::size_t team, const Box3& box) { return wet(box, {speed(team)}); });
   double total = 0;
-  for (std::size_t team = 0; team < teams.count(); ++team) total += speed(team);
-  for (std::size_t team = 0; team < teams.count(); ++team) {
-    EXPECT_EQ(cuts[team].state().cuts, cuts[0].state().cuts);
+  for (std::size_t team = 0; team < planners.trees.size(); ++team) total += speed(team);
+  for (std::size_t team = 0; team < planners.trees.size(); ++team) {
     const double due = static_cast<double>(kGrid.bounds.size()) * speed(team) / total;
-    EXPECT_NEAR(static_cast<double>(cuts[0].box(team).size()), due, 0.05 * due);
+    EXPECT_NEAR(static_cast<double>(planners.move(team).box.size()), due, 0.05 * due);
   }
+}
+
+TEST(Plan, GivesMoreToATeamThatIsAhead) {
+  Planners planners(fleet(2, 1));
+  planners.fit([](std::size_t team, const Box3& box) {
+    return wet(box, {1, team == 0 ? 3.0F : 0});
+  });
+  EXPECT_GT(planners.move(0).box.size(), planners.move(1).box.size() * 11 / 10);
 }
 
 TEST(Plan, BoundsTheAreaOfATeamOnDryGround) {
-  const Teams teams = fleet(3);
-  const Cuts even(kGrid, teams);
-  const std::size_t wet_teams = teams.count() / 4;
-  const Cuts cuts = after_census(teams, even, [&](std::size_t team) {
-    Report report{even.box(team)};
-    report.moving.fill(team < wet_teams ? 255 : 0);
-    return report;
-  })[0];
-  expect_tiling(cuts, teams);
+  Planners planners(fleet(3));
+  const Index even = planners.move(0).box.size();
+  const Box3 lake{{}, {1, kSide / 2, kSide / 2}};
+  const std::array world{wet(lake), LoadReport{{{0, 0, kSide / 2}, {1, kSide / 2, kSide}}},
+                         LoadReport{{{0, kSide / 2, 0}, {1, kSide, kSide}}}};
+  planners.fit([&](std::size_t, const Box3& box) {
+    auto parts = world;
+    for (LoadReport& part : parts) part.box = overlap(part.box, box);
+    return LoadReport{box, summary_of(kGrid, parts).activity};
+  });
   std::size_t on_water = 0;
-  for (std::size_t team = 0; team < teams.count(); ++team) {
-    EXPECT_LT(cuts.box(team).size(), 10 * even.box(0).size());
-    on_water += cuts.box(team).size() < even.box(0).size();
+  for (std::size_t team = 0; team < planners.trees.size(); ++team) {
+    EXPECT_LT(planners.move(team).box.size(), 10 * even);
+    on_water += planners.move(team).box.size() < even;
   }
-  EXPECT_GT(on_water, 3 * wet_teams);
+  EXPECT_GT(on_water, planners.trees.size() * 3 / 4);
 }
 
-TEST(Plan, KeepsLegsShortBesideSmallBoxes) {
+Index first_leg_steps(const Schedule& schedule) {
+  return schedule.course({1'000'000}).legs_of(0).front().steps;
+}
+
+TEST(Schedule, KeepsLegsShortBesideSmallBoxes) {
   const Grid grid{{{}, {1, 1000, 500}}, 1, 1};
-  const Index steps = Rhythm(grid, {6, 3, {0, 1, 2, 3, 4, 5}, true}, {}).leg_steps();
+  const Index steps = first_leg_steps(plan_schedule(grid, {6, 3, {0, 1, 2, 3, 4, 5}, true}, {}));
   EXPECT_GE(steps, 24);
   EXPECT_LE(steps, 40);
-  EXPECT_GE(Rhythm(kGrid, fleet(3), {}).leg_steps(), 100);
 }
 
-TEST(Plan, ExchangesAsRarelyAsTheProgramAsks) {
-  const Rhythm rhythm(kGrid, fleet(3), {.exchange_every = 500});
-  const Rhythm::Course course(rhythm, 5000, Opening::kNone);
-  ASSERT_EQ(course.legs(), 10);
+TEST(Schedule, ExchangesAsRarelyAsTheProgramAsks) {
+  const Course course = plan_schedule(kGrid, fleet(3), {.exchange_every = 500}).course({5000});
+  ASSERT_EQ(course.supersteps, 10);
   for (Index number = 0; number < 10; ++number) {
-    EXPECT_EQ(course[number].first, 500 * number);
-    EXPECT_EQ(course[number].steps, 500);
+    ASSERT_EQ(course.legs_of(number).size(), 1);
+    EXPECT_EQ(course.legs_of(number)[0].first, 500 * number);
+    EXPECT_EQ(course.legs_of(number)[0].steps, 500);
   }
-  EXPECT_GT(Rhythm::Course(Rhythm(kGrid, fleet(3), {}), 5000, Opening::kNone).legs(), 20);
 }
 
-TEST(Plan, OpensALongAdvanceWithShortLegs) {
-  const Rhythm rhythm(kGrid, fleet(3), {});
-  const Index empty = Census::legs_to_act(fleet(3).count());
-  for (const Index steps : {0, 1, 300, 5001}) {
-    const Rhythm::Course course(rhythm, steps, Opening::kEmptyAndShortLegs);
-    Index taken = 0;
-    for (Index number = empty; number < course.legs(); ++number) {
-      EXPECT_EQ(course[number].first, std::exchange(taken, taken + course[number].steps));
-      EXPECT_LE(course[number].steps,
-                rhythm.leg_steps() / (steps > 5000 && number < 3 * empty ? 4 : 1));
+TEST(Schedule, TakesEveryStepOnceInLegsWithinTheStride) {
+  for (const auto plan : {plan_schedule, migration::schedule_of_0_3}) {
+    for (const StencilOptions& options :
+         {StencilOptions{}, StencilOptions{.exchange_every = 500}}) {
+      const Schedule schedule = plan(kGrid, fleet(3), options);
+      for (const AdvanceCall call : {AdvanceCall{0},
+                                     {1},
+                                     {300, Opening::kNone, 24},
+                                     {9001, Opening::kByWorkAndSpeed},
+                                     {9001, Opening::kBySpeed, 3}}) {
+        const Course course = schedule.course(call);
+        Index taken = 0;
+        for (Index superstep = 0; superstep < course.supersteps; ++superstep) {
+          for (const Leg& leg : course.legs_of(superstep)) {
+            EXPECT_EQ(leg.first, std::exchange(taken, leg.end()));
+            EXPECT_LE(leg.steps * call.reach, schedule.stride);
+          }
+        }
+        EXPECT_EQ(taken, call.steps);
+      }
     }
-    EXPECT_EQ(taken, steps);
-    EXPECT_EQ(course[empty - 1].steps, 0);
   }
 }
 

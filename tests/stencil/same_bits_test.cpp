@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <random>
 #include <set>
 
@@ -29,6 +30,8 @@ struct Blots {
   std::vector<Index> advances;
   std::multimap<Index, Point3> stirs;  // by step, counted through all advances
   bool starts_blank = false;
+  bool runs_on = true;            // into the next superstep
+  bool reaches_by_rules = false;  // while the stencil declares 1
 
   Word ground(const Point3& point) const {
     return grid.contains(point) ? hash_of(point, 1) | 1 : 7;
@@ -83,7 +86,8 @@ class Divided {
   Divided(Job& job, const Blots& blots, const StencilOptions& options)
       : job_(job),
         blots_(blots),
-        stencil_(job, "blots", core::narrow<N>(blots.grid).end, blots.reach[2], options),
+        stencil_(job, "blots", core::narrow<N>(blots.grid).end,
+                 blots.reaches_by_rules ? 1 : blots.reach[2], options),
         values_(stencil_.template field<Word>()),
         totals_(stencil_.template record<std::uint64_t>()),
         ground_(stencil_.template constant<Word>(
@@ -139,8 +143,16 @@ class Divided {
   }
 
   void step(const Slice<N>& slice, Index first) const {
-    const auto value = [&](const Point3& point) { return at(slice.read(values_), point); };
-    const auto ground = [&](const Point3& point) { return at(slice.read(ground_), point); };
+    EXPECT_TRUE(prepared_.at(slice.step()).covers(slice.box()));
+    const auto is_held = [&](const Point3& point) {
+      return !blots_.reaches_by_rules || blots_.grid.contains(point);
+    };
+    const auto value = [&](const Point3& point) {
+      return is_held(point) ? at(slice.read(values_), point) : 0;
+    };
+    const auto ground = [&](const Point3& point) {
+      return is_held(point) ? at(slice.read(ground_), point) : blots_.ground(point);
+    };
     each(slice.box(), [&](const Point3& point) {
       at(slice.write(values_), point) = blots_.next(point, first + slice.step(), value, ground);
     });
@@ -150,7 +162,7 @@ class Divided {
   }
 
   Rules<N> rules(Index first, bool counts) {
-    return {
+    Rules<N> rules{
         .kernel = [=, this](const Slice<N>& slice) { step(slice, first); },
         .rests =
             [this](const Slice<N>& slice) {
@@ -160,7 +172,10 @@ class Divided {
               return any == 0;
             },
         .prepare =
-            [=, this](const Box<N>&, Index from, Index to) {
+            [=, this](const Box<N>& cells, Index from, Index to) {
+              for (Index step = from; step < to; ++step) {
+                EXPECT_TRUE(prepared_.emplace(step, cells).second);
+              }
               std::vector<Box<N>> stirred;
               for (const auto& [step, point] : blots_.stirs) {
                 if (step < first + from || step >= first + to) continue;
@@ -171,15 +186,30 @@ class Divided {
         .watches = [=](Index step) { return counts && Blots::is_watched(first + step); },
         .watch =
             [=, this](const Slice<N>& slice) {
+              std::uint64_t sum = 0;
               each(slice.box(), [&](const Point3& point) {
-                unsettled_ += hash_of(point, at(slice.read(values_), point) + first + slice.step());
+                sum += hash_of(point, at(slice.read(values_), point) + first + slice.step());
               });
-            },
-        .settle =
-            [this](const Step& step) {
-              step.set(watched_here_, step.get(watched_here_) + unsettled_.exchange(0));
+              const std::scoped_lock lock(mutex_);
+              unsettled_[slice.step()] += sum;
             },
     };
+    const auto settle_before = [this](const Step& step, Index end) {
+      std::erase_if(prepared_, [&](const auto& entry) { return entry.first < end; });
+      for (; !unsettled_.empty() && unsettled_.begin()->first < end;
+           unsettled_.erase(unsettled_.begin())) {
+        step.set(watched_here_, step.get(watched_here_) + unsettled_.begin()->second);
+      }
+    };
+    if (blots_.runs_on) {
+      rules.settle_before = settle_before;
+    } else {
+      rules.settle = [=](const Step& step) {
+        settle_before(step, std::numeric_limits<Index>::max());
+      };
+    }
+    if (blots_.reaches_by_rules) rules.reach = blots_.reach[2];
+    return rules;
   }
 
   Job& job_;
@@ -191,7 +221,9 @@ class Divided {
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;
   State<std::uint64_t> cells_;
-  std::atomic<std::uint64_t> unsettled_ = 0;
+  std::map<Index, Box<N>> prepared_;  // these two by step
+  std::map<Index, std::uint64_t> unsettled_;
+  std::mutex mutex_;
 };
 
 class SameBits : public ::testing::TestWithParam<int> {
@@ -214,10 +246,12 @@ class SameBits : public ::testing::TestWithParam<int> {
       blots.stirs.emplace(draw(0, 30),
                           Point3{draw(0, end[0] - 1), draw(0, end[1] - 1), draw(0, end[2] - 1)});
     }
+    blots.runs_on = GetParam() % 3 > 0;
+    blots.reaches_by_rules = GetParam() % 2 > 0;
     return blots;
   }
 
-  // From legs of one step with a census at each, to legs that are deeper than a box.
+  // From legs of one step in a superstep each, to legs that are deeper than a box.
   StencilOptions draw_options() {
     StencilOptions options{.cell_time = std::chrono::nanoseconds(1 << draw(4, 17)),
                            .threads = draw(0, 4) > 0};
@@ -261,6 +295,52 @@ TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
+
+class ManyLegs : public SameBits {};
+
+// Teams run ahead as their threads happen to, also past saves. A replay never does.
+TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
+  Blots blots = draw_blots(false);
+  blots.grid = stencil::hull(blots.grid, {{}, {1, 200, 200}});
+  blots.advances = {draw(30, 50)};
+  Hub hub(GetParam() % 4 == 0 ? "7x5" : "2x2");
+  const auto cell_time = std::chrono::nanoseconds(draw(50, 200) * 1'000'000) *
+                         std::ssize(hub.seat_starts) / blots.grid.size();
+  const Program program = [&](Job& job) { Divided<2>(job, blots, {cell_time}).run(); };
+  ASSERT_EQ(hub.run(program), "");
+  EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
+  for (int replay = 0; replay < 6; ++replay) {
+    const Rank rank = hub.seat_starts.at(draw(0, std::ssize(hub.seat_starts) - 1));
+    const auto& saves = hub.workers[index(rank)].saves;
+    EXPECT_EQ(hub.replay(rank, saves.at(draw(0, std::ssize(saves) - 1)), program), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ManyLegs, ::testing::Range(0, 12));
+
+// Rank 1 stands still before its first step, until rank 0 has reached the next superstep.
+TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
+  std::atomic<bool> has_run_on = false;
+  const auto hub = run_and_replay("2x1", [&](Job& job) {
+    Stencil<2> grid(job, "grid", {200, 100}, 1, {.cell_time = std::chrono::microseconds(10)});
+    const auto counts = grid.field<Index>();
+    const auto total = job.state<Index>("total");
+    grid.advance(30, [&, rank = job.rank()](const Slice<2>& slice) {
+      if (rank == 1) has_run_on.wait(false);
+      if (slice.step() == 15 && !has_run_on.exchange(true)) has_run_on.notify_all();
+      slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
+    });
+    for (const Step& step : job.once()) {
+      const Slice<2> own = grid.own(step);
+      Index sum = 0;
+      own.for_each_cell([&](Index y, Index x) { sum += own.read(counts)(y, x); });
+      step.sum(total, sum);
+    }
+    if (job.rank() == 0) job.print(std::to_string(job.get(total)));
+  });
+  EXPECT_EQ(hub->lines, std::vector<std::string>{"600000"});
+  EXPECT_GE(index(hub->workers[0].saves.back().position[kJobLevel].superstep), 4);
+}
 
 class OtherSeats : public SameBits {};
 
@@ -313,7 +393,7 @@ TEST(Cuts, GiveEachSeatOfAResumeItsShare) {
   const Program program = [&](Job& job) {
     Stencil<2> stencil(job, "shared", {60, 60}, 1, {.exchange_every = 1});
     stencil.field<Word>();
-    stencil.advance(3, [](const Slice<2>&) {});
+    stencil.advance(4, [](const Slice<2>&) {});
     for (const Step& step : job.once()) cells.at(job.rank()) = stencil.own(step).box().size();
   };
   Hub before("2x3");

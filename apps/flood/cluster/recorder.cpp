@@ -35,7 +35,7 @@ void Recorder::record(const Slice& slice, const Plane<const float>& depth, const
                        problem_.arrival_depth, static_cast<float>(tick.end()));
   if (moved == Volumes{}) return;
   const std::scoped_lock lock(mutex_);
-  noted_.add_moved(tick.report, moved);
+  noted_[slice.step()].add_moved(tick.report, moved);
 }
 
 void Recorder::measure(const Slice& slice, const Tick& tick) {
@@ -43,11 +43,15 @@ void Recorder::measure(const Slice& slice, const Tick& tick) {
   readings.add_readings(tick.report, problem_, fields_.ground(slice), fields_.water(slice),
                         window_of(slice.owned()));
   const std::scoped_lock lock(mutex_);
-  noted_.add(readings);
+  noted_[slice.step()].add(readings);
 }
 
-void Recorder::settle(const polder::Step& step, Index steps) {
-  const std::vector<Ledger::Entry> noted = std::exchange(noted_, {}).entries(steps);
+void Recorder::settle(const polder::Step& step, Index steps, Index end) {
+  Ledger due;
+  for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
+    due.add(noted_.begin()->second);
+  }
+  const std::vector<Ledger::Entry> noted = due.entries(steps);
   if (noted.empty()) return;
   std::vector<Ledger::Entry> entries = step.get(settled_);
   entries.insert(entries.end(), noted.begin(), noted.end());
@@ -55,7 +59,7 @@ void Recorder::settle(const polder::Step& step, Index steps) {
 }
 
 void Recorder::adopt(const polder::Step& step, const Ledger& ledger) {
-  noted_.add(ledger);
+  noted_[0].add(ledger);
   settle(step, kLongAgo);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+#include <map>
 #include <mutex>
 
 #include "cluster/fields.hpp"
@@ -25,8 +27,9 @@ class Recorder {
               const Volumes& moved);
   void measure(const Slice& slice, const Tick& tick);
 
-  // Moves what those have noted into private state. It comes from steps after the first `steps`.
-  void settle(const polder::Step& step, Index steps);
+  // Moves what those have noted for slices before the step `end` into private state. Their advance
+  // began after the forecast's first `steps`.
+  void settle(const polder::Step& step, Index steps, Index end = std::numeric_limits<Index>::max());
 
   // Takes on what was recorded before this run's first step.
   void adopt(const polder::Step& step, const Ledger& ledger);
@@ -61,7 +64,7 @@ class Recorder {
   ResultWriter writer_;
 
   std::mutex mutex_;
-  Ledger noted_;
+  std::map<Index, Ledger> noted_;  // by the slice's step
 };
 
 }  // namespace flood

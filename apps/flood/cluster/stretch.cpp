@@ -13,8 +13,6 @@ Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorde
 void Stretch::take(const Clock& clock, Index steps) {
   clock_ = clock;
   origin_ = clock.steps();
-  first_prepared_ = 0;
-  prepared_.clear();
   const polder::Rules<2> rules{
       .kernel = [&](const Slice& slice) { step_slice(slice); },
       .rests =
@@ -27,31 +25,26 @@ void Stretch::take(const Clock& clock, Index steps) {
       .watches =
           [&](Index step) { return recorder_ && terms(step) && terms(step)->tick.ends_report; },
       .watch = [&](const Slice& slice) { recorder_->measure(slice, terms(slice.step())->tick); },
-      .settle =
-          [&](const polder::Step& step) {
-            step.set(found_, step.get(found_) | std::exchange(noted_, {}));
-            if (recorder_) recorder_->settle(step, origin_);
-          }};
+      .settle_before = [&](const polder::Step& step, Index end) { settle(step, end); }};
   fields_.stencil().advance(steps, rules);
 }
 
 // A worker that starts again in the middle of a stretch winds its clock forward.
 std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
-  prepared_.clear();
-  first_prepared_ = first;
-  while (clock_.steps() < origin_ + end) {
-    prepared_.push_back(model_.terms(clock_.next(problem_), cells));
-  }
+  std::vector<Model::Terms> terms;
+  while (clock_.steps() < origin_ + end)
+    terms.push_back(model_.terms(clock_.next(problem_), cells));
   std::vector<polder::Box<2>> boxes;
-  for (const Window& window : model_.stirred(prepared_)) boxes.push_back(box_of(window));
+  for (const Window& window : model_.stirred(terms)) boxes.push_back(box_of(window));
+  for (Model::Terms& of_step : terms) prepared_.emplace(first++, std::move(of_step));
   return boxes;
 }
 
 // Null on a worker that has no cells.
 const Model::Terms* Stretch::terms(Index step) const {
-  const Index at = step - first_prepared_;
-  return at < std::ssize(prepared_) ? &prepared_[at] : nullptr;
+  const auto found = prepared_.find(step);
+  return found == prepared_.end() ? nullptr : &found->second;
 }
 
 void Stretch::step_slice(const Slice& slice) {
@@ -63,7 +56,7 @@ void Stretch::step_slice(const Slice& slice) {
   const auto [found, moved] =
       model_.step(step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
                   kernel::Cells::kInSkewedTile);
-  if (!problem_.time_step) note(found);
+  if (!problem_.time_step) note(slice.step(), found);
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step.tick, moved);
   // Before the step, since a speed needs the cells around its own.
@@ -71,9 +64,20 @@ void Stretch::step_slice(const Slice& slice) {
     kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
 }
 
-void Stretch::note(const Survey& survey) {
+void Stretch::note(Index step, const Survey& survey) {
   const std::scoped_lock lock(mutex_);
-  noted_ = noted_ | survey;
+  Survey& noted = noted_[step];
+  noted = noted | survey;
+}
+
+void Stretch::settle(const polder::Step& step, Index end) {
+  Survey found = step.get(found_);
+  for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
+    found = found | noted_.begin()->second;
+  }
+  prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
+  step.set(found_, found);
+  if (recorder_) recorder_->settle(step, origin_, end);
 }
 
 }  // namespace flood

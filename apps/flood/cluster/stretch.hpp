@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "cluster/recorder.hpp"
@@ -21,7 +22,8 @@ class Stretch {
   std::vector<polder::Box<2>> prepare(const Window& cells, Index first, Index end);
   const Model::Terms* terms(Index step) const;
   void step_slice(const Slice& slice);
-  void note(const Survey& survey);
+  void note(Index step, const Survey& survey);
+  void settle(const polder::Step& step, Index end);
 
   const Problem& problem_;
   const Fields& fields_;
@@ -29,13 +31,12 @@ class Stretch {
   polder::State<Survey> found_;
   Model model_;
 
-  Clock clock_;       // after the last step that was prepared
-  Index origin_ = 0;  // the clock's count of steps when the stretch began
-  Index first_prepared_ = 0;
-  std::vector<Model::Terms> prepared_;
+  Clock clock_;                             // after the last step that was prepared
+  Index origin_ = 0;                        // the clock's count of steps when the stretch began
+  std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
   std::mutex mutex_;
-  Survey noted_;  // in this superstep
+  std::map<Index, Survey> noted_;  // likewise
 };
 
 }  // namespace flood

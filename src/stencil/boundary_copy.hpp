@@ -1,0 +1,33 @@
+// Cells as they were at the end of a superstep, where their team has run on into the next. With the
+// canvas's other cells they make up what a save holds.
+#pragma once
+
+#include "stencil/canvas.hpp"
+
+namespace polder::stencil {
+
+class BoundaryCopy {
+ public:
+  explicit BoundaryCopy(const Canvas& canvas) : canvas_(canvas) {}
+
+  // Of every field and record, so many steps after the canvas's present.
+  void add(const Box3& box, Index steps_ahead);
+  void clear();  // keeps the memory, since fresh pages are dear
+
+  // `cells` has the rows of `box` of that field, end to end. Overwrites those that it has.
+  void patch(std::size_t field, const Box3& box, std::byte* cells) const;
+
+ private:
+  struct Piece {
+    std::size_t field = 0;
+    Box3 box;
+    std::size_t start = 0;
+  };
+
+  const Canvas& canvas_;
+  std::vector<Piece> pieces_;
+  Pages memory_;
+  std::size_t used_bytes_ = 0;
+};
+
+}  // namespace polder::stencil

@@ -1,0 +1,119 @@
+#include "stencil/cell_owner.hpp"
+
+#include <random>
+
+#include "model/frame.hpp"
+#include "model/operations.hpp"
+#include "stencil/leg_runner.hpp"
+#include "stencil/reach_check.hpp"
+
+namespace polder::stencil {
+namespace {
+
+std::vector<Move> between_equal_areas(const Grid& grid, const Teams& before, const Teams& after) {
+  const std::vector<Box3> from = Cuts::equal(grid, before).boxes(grid.bounds);
+  const std::vector<Box3> to = Cuts::equal(grid, after).boxes(grid.bounds);
+  const Teams both = before.split_at(after);
+  std::vector<Move> moves;
+  for (const int rank : both.captains()) {
+    moves.push_back({rank, before.is_captain(rank) ? from[before.team_of(rank)] : Box3{},
+                     after.is_captain(rank) ? to[after.team_of(rank)] : Box3{}});
+  }
+  return moves;
+}
+
+}  // namespace
+
+CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads,
+                     Index stride, std::span<const core::FieldSpec> fields)
+    : worker_(worker),
+      grid_(grid),
+      stride_(stride),
+      threads_(threads),
+      canvas_(grid, fields, teams.count() > 1, threads_),
+      rest_map_(grid, canvas_, threads_) {
+  join(teams);
+}
+
+void CellOwner::join(const Teams& teams) {
+  if (!teams.is_captain(worker_.rank())) return;
+  itinerary_ = planners_.emplace(grid_, teams, worker_.rank(), stride_).itinerary();
+}
+
+// Cuts swing back, so a margin saves loading the same constants again and again.
+void CellOwner::hold(const Box3& needed) {
+  if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
+  canvas_.hold(grid_.around(needed, stride_));
+  rest_map_.cover_canvas();
+}
+
+core::RawSlice CellOwner::own() {
+  hold(box());
+  rest_map_.forget(box());
+  core::RawSlice slice = canvas_.slice(box());
+  slice.next = slice.now;
+  return slice;
+}
+
+void CellOwner::take(const Stint& stint) {
+  if (!watches_reach_ || stint.rules.has_checked_views) return LegRunner(*this, stint).run();
+  ReachWatch watch(stint.grid, canvas_, stint.rules);
+  LegRunner(*this,
+            {stint.step, watch.rules(), stint.grid, stint.legs, stint.prospects, stint.later_legs})
+      .run();
+  refuse_overreach(worker_, stint.grid, watch.overreach());
+}
+
+void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& after) {
+  const std::vector<Move> moves = between_equal_areas(grid_, before, after);
+  const Move own = *std::ranges::find(moves, worker_.rank(), &Move::rank);
+  POLDER_ASSERT(stint.legs.size() == 1 && own.box == box());
+  planners_.reset();
+  itinerary_ = itinerary_among(grid_, stride_, own, moves);
+  take(stint);
+  join(after);
+}
+
+std::optional<PlannerTree::State> CellOwner::plans() const {
+  return planners_ && canvas_.is_laid_out() ? std::optional(planners_->state()) : std::nullopt;
+}
+
+std::vector<Bytes> CellOwner::pack_cells(Packer& packer) {
+  const Manifest cells{{}, box(), box()};
+  return std::move(packer.pack(canvas_, 0, {&cells, 1}, threads_, &boundary_copy_).front());
+}
+
+void CellOwner::load(PlannerTree::State plans, Bytes cells) {
+  itinerary_ = plans.itinerary;
+  planners_.value().restore(std::move(plans));
+  own();
+  const Manifest whole{{}, box(), box()};
+  unpack(canvas_, 0, {&whole, 1}, cut_into_forms(canvas_, whole, cells), threads_);
+}
+
+std::uint64_t CellOwner::digest_of_sample(std::uint64_t seed) const {
+  constexpr int kRows = 8;
+  constexpr Index kMostColumns = 1024;
+  const Box3& box = itinerary_.own.box;
+  if (!canvas_.is_laid_out() || box.empty()) return 0;
+  const core::RawSlice cells = canvas_.slice(box);
+  const Index columns = std::min(box.extent(2), kMostColumns);
+  std::mt19937_64 random(seed);
+  const auto draw = [&](Index choices) { return static_cast<Index>(random() % choices); };
+  std::uint64_t sum = 0;
+  for (int row = 0; row < kRows; ++row) {
+    const Point3 first{draw(box.extent(0)), draw(box.extent(1)), draw(box.extent(2) - columns + 1)};
+    for (std::size_t field = 0; field < cells.now.size(); ++field) {
+      if (canvas_.fields()[field].kind == core::FieldKind::kConstant) continue;
+      const std::size_t size = canvas_.element_bytes(field);
+      const Point3 begin = plus(box.begin, first);
+      const std::byte* held = cells.now[field] + cells.addressing.offset(begin) * size;
+      std::vector<std::byte> run(held, held + columns * size);
+      boundary_copy_.patch(field, {begin, plus(begin, {1, 1, columns})}, run.data());
+      sum += digest_of(run)[0];
+    }
+  }
+  return sum;
+}
+
+}  // namespace polder::stencil

@@ -1,0 +1,70 @@
+// The worker that holds a team's cells, and takes them through one leg after another.
+#pragma once
+
+#include "model/environment.hpp"
+#include "stencil/cargo.hpp"
+#include "stencil/planner_tree.hpp"
+#include "stencil/run_ahead.hpp"
+
+namespace polder::stencil {
+
+class CellOwner {
+ public:
+  // Legs that follow each other within one superstep.
+  struct Stint {
+    core::StepId step{};
+    const core::RawRules& rules;
+    Grid grid;  // with the reach of those rules
+    std::span<const Leg> legs;
+    std::span<const Prospect> prospects;  // of those legs, and of the kMostLegsAhead after them
+    std::span<const Leg> later_legs;      // of the next superstep, if a team may run on into them
+  };
+
+  // It starts with an equal share among the `teams`, or with nothing if it leads none of them.
+  CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads, Index stride,
+            std::span<const core::FieldSpec> fields);
+
+  core::RawSlice own();
+  void load_constants() { canvas_.load_constants(); }
+
+  // The next rules may see rest elsewhere.
+  void forget_rest() { rest_map_.forget(canvas_.cells()); }
+
+  // With their exchanges. Cuts may jump only where no team can have run ahead.
+  void take(const Stint& stint);
+
+  // Takes one leg, from equal areas among `before` to equal areas among `after`.
+  void hand_over(const Stint& stint, const Teams& before, const Teams& after);
+
+  // Nothing until it has held cells.
+  std::optional<PlannerTree::State> plans() const;
+  // The bytes last until the packer's next use.
+  std::vector<core::Bytes> pack_cells(Packer& packer);
+  void load(PlannerTree::State plans, core::Bytes cells);
+  std::uint64_t digest_of_sample(std::uint64_t seed) const;
+
+ private:
+  friend class LegRunner;
+
+  const Box3& box() const { return itinerary_.own.box; }
+  void join(const Teams& teams);
+  void hold(const Box3& needed);
+
+  core::Worker& worker_;
+  Grid grid_;
+  Index stride_;
+  Threads threads_;
+  Threads waiters_{2};                   // one waits for an exchange, while the other runs ahead
+  std::optional<PlannerTree> planners_;  // none in a hand-over
+  Itinerary itinerary_;                  // of the present leg
+  PaceMeter meter_;
+  Canvas canvas_;
+  RestMap rest_map_;
+  std::deque<Pyramid> pyramids_;  // of the legs that are prepared, from the present one
+  BoundaryCopy boundary_copy_{canvas_};
+  Packer packer_;
+  Index legs_taken_ = 0;
+  bool watches_reach_ = is_set(kCheckReachVariable);
+};
+
+}  // namespace polder::stencil

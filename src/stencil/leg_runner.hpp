@@ -1,0 +1,46 @@
+// Takes a team's cells through the legs of one stint. In each leg it steps the rim of its pyramid,
+// sends that, steps the core, runs ahead until its partners' cells have come, and fills the gaps.
+#pragma once
+
+#include "stencil/cell_owner.hpp"
+#include "stencil/exchange.hpp"
+#include "stencil/run_ahead.hpp"
+#include "stencil/timekeeper.hpp"
+
+namespace polder::stencil {
+
+class LegRunner {
+ public:
+  LegRunner(CellOwner& owner, const CellOwner::Stint& stint);
+
+  void run();
+
+ private:
+  void prepare(std::span<const Leg> legs);
+  void check_reach(const Box3& done, const Onsets& onsets) const;
+  bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
+  bool is_at_start() const { return pyramids_.front().leg.first == stint_.legs.front().first; }
+  void take_leg(std::span<const Prospect> prospects);
+  LoadReport observe_report(const Onsets& onsets);
+
+  // Gives the pyramid a wider base, and takes what it had before out of the `zones`.
+  Onsets widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones);
+  void step(std::size_t pyramid, const Zone& zone, const Onsets& onsets, const Onsets& settling,
+            const std::function<void()>& errand = {});
+
+  std::vector<core::Packet> run_ahead_until_packets_come();
+  bool grow_a_pyramid();
+  void fill_gaps(const Zones& zones, const Exchange& exchange, std::span<const core::Bytes> forms);
+  void end_leg();
+  RestMap::Survey survey(std::size_t pyramid) const;
+
+  CellOwner& owner_;
+  CellOwner::Stint stint_;
+  core::Effort& effort_;
+  Timekeeper time_;
+  std::deque<Pyramid>& pyramids_;
+  LoadReport report_;
+  PaceMeter::Lap lap_;
+};
+
+}  // namespace polder::stencil

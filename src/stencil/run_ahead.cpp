@@ -1,0 +1,30 @@
+#include "stencil/run_ahead.hpp"
+
+namespace polder::stencil {
+namespace {
+
+// An exchange that has come waits for the piece under way.
+constexpr Index kPiecesInLeg = 6;
+
+}  // namespace
+
+std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
+                                  const Box3& next, Index stride) {
+  const std::size_t axis = grid.first_axis;
+  Box3 held = next;
+  for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, stride)) {
+    // The edge of a top is its last stair, which must stay as it is.
+    const Pyramid& below = pyramids[at - 1];
+    const Box3 room = overlap(held, grid.inset(below.base, (below.leg.steps + 1) * grid.reach));
+    const Box3& old = pyramids[at].base;
+    if (room == old || pyramids[at].leg.steps == 0) continue;
+    const Index cross_section = room.size() / room.extent(axis);
+    const Index length = ceiling_of(old.size() + next.size() / kPiecesInLeg + 1, cross_section);
+    Box3 base = room;
+    base.end[axis] = std::min(room.end[axis], room.begin[axis] + length);
+    return Growth{at, hull(base, old)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace polder::stencil

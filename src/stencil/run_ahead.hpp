@@ -1,0 +1,39 @@
+// What a team steps while it waits for an exchange: pyramids of later legs, each on the top
+// of the one before.
+//
+//                 /  leg 3  \                 ^ steps
+//             /      leg 2      \             |
+//         /    the present leg      \         |
+//
+// Each stands only on cells that the team is sure to hold in that leg, wherever the cuts go. So it
+// is part of that leg's own pyramid, and nothing that is sent or saved depends on how far it got.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "stencil/rest_map.hpp"
+#include "stencil/schedule.hpp"
+
+namespace polder::stencil {
+
+// As much of a leg as a team has stepped.
+struct Pyramid {
+  Leg leg;
+  std::vector<bool> watched;  // by step
+  std::vector<Box3> stirred;
+  Box3 base;
+  RestMap::Findings findings;  // in the base
+};
+
+struct Growth {
+  std::size_t pyramid = 0;
+  Box3 base;  // which covers the old one
+};
+
+// The next small piece of work, from the earliest leg that has any. The first pyramid is the
+// present leg's, and is whole. That leg ends with the box `next`.
+std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
+                                  const Box3& next, Index stride);
+
+}  // namespace polder::stencil

@@ -1,0 +1,143 @@
+// journal/stencil-running-ahead.md has the measurements behind the constants.
+#include "stencil/schedule.hpp"
+
+#include "stencil/cuts.hpp"
+#include "stencil/planner_tree.hpp"
+
+namespace polder::stencil {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Index kMostLegSteps = 256;
+
+// Nobody runs ahead past a superstep's end, but a longer one would hold up saves.
+constexpr Seconds kLongestSuperstep{1};
+constexpr Index kMostLegs = 16;
+
+// What an exchange costs by itself.
+constexpr Seconds kExchange{0.002};
+
+// Stepping from memory takes about this much longer than from the cache, once in each leg.
+constexpr double kStepsForMemory = 1;
+
+// The cuts follow a change of speed some legs later. That costs this share of the time for each
+// second of a leg.
+constexpr double kLagLoss = 0.5;
+
+// Where gaps take more of a leg than this, the cuts swing too far to share out the work evenly.
+constexpr double kWidestGaps = 0.2;
+
+// A longer stride lets the cuts follow sooner, and leaves less room to run ahead in.
+constexpr Index kStridesInBox = 12;
+
+// Few machines give a team more cores than this, and workers cannot know it alike.
+constexpr int kExpectedCores = 2;
+
+struct Cadence {
+  Index leg_steps = 1;  // at most
+  Index legs = 1;       // in a superstep, at most
+
+  Index steps() const { return leg_steps * legs; }
+};
+
+// The box's extents along the axes on which it has neighbours.
+std::vector<Index> cut_extents(const Grid& grid, const Box3& box) {
+  std::vector<Index> extents;
+  for (std::size_t axis = grid.first_axis; axis < 3; ++axis) {
+    if (box.extent(axis) < grid.bounds.extent(axis)) extents.push_back(box.extent(axis));
+  }
+  return extents;
+}
+
+// The team with the most neighbours sets the pace.
+Box3 innermost_box(const Grid& grid, const Teams& teams) {
+  return std::ranges::max(Cuts::equal(grid, teams).boxes(grid.bounds), {},
+                          [&](const Box3& box) { return grid.origin_of(box, 1).size(); });
+}
+
+// What legs so long add to the time of a step, as a share of it.
+double overhead(std::span<const Index> extents, Index reach, Seconds step_time, Index steps) {
+  const auto length = static_cast<double>(steps);
+  const double fixed = (kExchange / step_time + kStepsForMemory) / length;
+  if (extents.empty()) return fixed;
+  double gaps = 0;  // their share of the leg's work
+  for (const Index extent : extents) {
+    gaps += static_cast<double>(steps * reach) / static_cast<double>(extent);
+  }
+  const double edges = 0.4 * gaps + 0.5 * gaps * gaps;  // short rows, and corners stepped twice
+  const double unevenness = 3 * std::max(0.0, gaps - kWidestGaps);
+  return fixed + edges + unevenness + kLagLoss * length * step_time.count();
+}
+
+Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time) {
+  Cadence best;
+  const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, steps); };
+  const auto most_steps = static_cast<Index>(std::min(kLongestSuperstep / step_time, 1e9));
+  for (Index steps = 2; steps <= std::min(kMostLegSteps, most_steps); ++steps) {
+    if (cost(steps) < cost(best.leg_steps)) best.leg_steps = steps;
+  }
+  if (extents.empty()) return best;
+  const Index pyramid_steps = std::ranges::min(extents) / (2 * reach);
+  best.legs = std::clamp<Index>(std::min(most_steps, pyramid_steps) / best.leg_steps, 1, kMostLegs);
+  return best;
+}
+
+// One of so many parts, which are as even as they can be.
+Leg part_of(const Leg& whole, Index parts, Index number) {
+  const Index longer = whole.steps % parts;
+  return {whole.first + whole.steps / parts * number + std::min(number, longer),
+          whole.steps / parts + (number < longer ? 1 : 0)};
+}
+
+Course even_course(const Leg& whole, const Cadence& cadence) {
+  const Index legs = ceiling_of(whole.steps, cadence.leg_steps);
+  const Index supersteps = ceiling_of(legs, cadence.legs);
+  return {supersteps, [=](Index superstep) {
+            const Leg numbers = part_of({0, legs}, supersteps, superstep);
+            std::vector<Leg> found;
+            for (Index number = numbers.first; number < numbers.end(); ++number) {
+              found.push_back(part_of(whole, legs, number));
+            }
+            return found;
+          }};
+}
+
+Course after_superstep(const std::vector<Leg>& first, const Course& rest) {
+  return {rest.supersteps + 1,
+          [=](Index superstep) { return superstep == 0 ? first : rest.legs_of(superstep - 1); }};
+}
+
+}  // namespace
+
+Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options) {
+  const Box3 box = innermost_box(grid, teams);
+  const std::vector<Index> extents = cut_extents(grid, box);
+  const Seconds step_time =
+      options.cell_time * box.size() / std::min(teams.size(0), kExpectedCores);
+  const Cadence best = best_cadence(extents, grid.reach, step_time);
+  const bool is_given = options.exchange_every && teams.pod_count() > 1;
+  const Cadence planned = is_given ? Cadence{*options.exchange_every} : best;
+  const Index legs_to_fit = PlannerTree::legs_to_fit(teams.count());
+  const Index least_stride = extents.empty() ? 0 : std::ranges::min(extents) / kStridesInBox;
+  const Index stride = std::max(planned.leg_steps * grid.reach, least_stride);
+
+  const auto course = [=](const AdvanceCall& call) {
+    const auto& [steps, opening, reach] = call;
+    const Cadence usual{std::clamp<Index>(stride / reach, 1, planned.leg_steps), planned.legs};
+    const Cadence quick{best.leg_steps, legs_to_fit};
+    const bool starts_quickly = opening != Opening::kNone &&
+                                usual.leg_steps > 2 * quick.leg_steps &&
+                                steps > legs_to_fit * usual.leg_steps;
+    Course found = even_course({0, steps}, usual);
+    if (starts_quickly) {
+      found = after_superstep(even_course({0, quick.steps()}, quick).legs_of(0),
+                              even_course({quick.steps(), steps - quick.steps()}, usual));
+    }
+    const bool starts_empty = opening == Opening::kByWorkAndSpeed && legs_to_fit > 0;
+    return starts_empty ? after_superstep(std::vector<Leg>(legs_to_fit), found) : found;
+  };
+  return {stride, course};
+}
+
+}  // namespace polder::stencil

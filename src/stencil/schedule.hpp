@@ -1,0 +1,48 @@
+// How the steps of an advance fall into legs, each with one exchange, and the legs into supersteps.
+// It depends on no measurement, so workers that hold no cells know it too.
+//
+// A save counts supersteps, so a release's schedule must stay for the jobs that it began.
+#pragma once
+
+#include <functional>
+
+#include "polder/stencil_core.hpp"
+#include "stencil/grid.hpp"
+#include "stencil/teams.hpp"
+
+namespace polder::stencil {
+
+// The steps from one exchange to the next.
+struct Leg {
+  Index first = 0;
+  Index steps = 0;
+
+  Index end() const { return first + steps; }
+};
+
+// The legs of one advance.
+struct Course {
+  Index supersteps = 0;
+  std::function<std::vector<Leg>(Index superstep)> legs_of;
+};
+
+// A stencil's first advance fits the cuts to the machines' speeds. If cells may rest, legs of no
+// steps first take the cuts to those that move.
+enum class Opening : std::uint8_t { kNone, kBySpeed, kByWorkAndSpeed };
+
+// All that an advance's course follows from, beside the schedule.
+struct AdvanceCall {
+  Index steps = 0;
+  Opening opening = Opening::kNone;
+  Index reach = 1;
+};
+
+struct Schedule {
+  // In cells. No change travels further in a leg of several steps, nor does a cut unless it jumps.
+  Index stride = 0;
+  std::function<Course(const AdvanceCall&)> course;
+};
+
+Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options);
+
+}  // namespace polder::stencil

@@ -80,6 +80,19 @@ def test_the_roots_host_loses_power_and_returns_as_a_spare(lab, ssh, launch, tic
     assert {"fault", "rollback", "finish"} <= {event["kind"] for event in job.events()}
 
 
+@pytest.mark.parametrize("host_letters", ["abcde"])
+def test_a_job_that_halts_goes_on_with_the_hosts_that_are_left(lab, launch, ticker):
+    job = launch("--shape 5 --resume-attempts 2 --cut-off-after 6", "\n".join(lab.names))
+    status = job.wait_for(lambda status: status["job_save"] and is_protected(status))
+    keepers = [each["host"] for each in status["machines"] if each["keeper"] and not each["root"]]
+    for host in keepers[:2]:
+        lab.run(host, "ip", "link", "set", "eth0", "down")
+    for host in keepers[:2]:
+        lab.power_off(host)
+    job.wait_for(lambda status: status["resumed_from"] and is_protected(status))
+    assert ticker.finish(job) == ticker.LINES
+
+
 @pytest.mark.skipif(SANITIZER is not None, reason="a sanitizer's library must be loaded first")
 @pytest.mark.parametrize("host_letters", ["abcde"])
 def test_a_slow_host_gives_its_ranks_to_a_spare_and_stands_by(lab, launch, ticker):

@@ -88,6 +88,7 @@ Fleet assemble_fleet(const RunOptions& options) {
   saved.machines = fits ? disks.machines : 0;
   Fleet fleet = deal_out(hosts, options.machines > 0 ? options : saved);
   fleet.uses_slurm = uses_slurm;
+  fleet.has_save = disks.machines > 0;
 
   // The agents that are left over come as spares, for the files on their disks.
   if (saved.machines > fleet.machines) {
@@ -121,6 +122,7 @@ bool leave_out_drained(Fleet& fleet) {
   }
   std::erase_if(fleet.slots, [&](const AgentSlot& slot) { return hosts.contains(slot.host.name); });
   if (fleet.slots.empty()) return false;
+  std::ranges::stable_sort(fleet.slots, {}, &AgentSlot::was_silent);
   while (fleet.slots.size() < fleet.machines) add_slot(fleet.slots);
   return true;
 }

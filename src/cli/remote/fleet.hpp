@@ -13,6 +13,7 @@ struct AgentSlot {
   unsigned place = 0;  // among the agents of its host
   std::uint64_t workers_on_host = 0;
   bool is_drained = false;
+  bool was_silent = false;  // when the last run ended
 };
 
 struct Fleet {
@@ -21,6 +22,7 @@ struct Fleet {
   unsigned machines = 0;  // without spares
   bool is_lone = false;
   bool uses_slurm = false;
+  bool has_save = false;  // so a run can begin with the hosts that answer
 };
 
 // These throw UsageError.
@@ -32,7 +34,7 @@ std::size_t count_hosts(const Fleet& fleet);
 std::string host_names(const Fleet& fleet);
 
 // For another attempt: spares and the other hosts take the place of each host that had a drain.
-// False if none is left.
+// Silent hosts go last, so that the start rests on none of them. False if none is left.
 bool leave_out_drained(Fleet& fleet);
 
 // For the user, with a warning if some host gets more workers than it has slots.

@@ -28,6 +28,7 @@ namespace fs = std::filesystem;
 constexpr Duration kLookGap = 100ms;
 constexpr Duration kExitTime = 5s;  // for agents to sync their disks once the job has ended
 constexpr Duration kKillTime = 3s;  // for a kill to reach every host
+constexpr Duration kLastCallTime = 1s;
 constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
@@ -71,7 +72,8 @@ class RemoteRun {
   void signal_all(int number) const;
   std::optional<Ending> find_ending(const JobStatus& job) const;
   std::optional<Ending> find_failed_start() const;
-  JobStatus let_agents_exit();
+  void note_silent_machines();
+  JobStatus let_agents_exit(const Ending& ending);
   Ending check_results(Ending ending, const JobStatus& job) const;
 
   const RunOptions& options_;
@@ -82,7 +84,7 @@ class RemoteRun {
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   Duration look_time_{};
-  bool is_closing_ = false;              // the stand-ins have been told to kill their agents
+  bool is_closing_ = false;  // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
   // In --dir, until this run is known to have taken its place.
@@ -128,6 +130,7 @@ void RemoteRun::note_saves(const JobStatus& job) {
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
   if (has_started) saved_.reset();
+  fleet_.has_save |= has_save;
   if (!has_started && (!is_finished || saved_)) return;
   const JobOnHosts now{job.id().value_or(JobId{}), machines, hosts_, is_finished};
   if (now == noted_) return;
@@ -227,7 +230,7 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
     ++lost;
     founders_lost += slot < assignments_.founder_count();
   }
-  if (machines_.size() - lost >= fleet_.machines &&
+  if ((fleet_.has_save || machines_.size() - lost >= fleet_.machines) &&
       2 * founders_lost < assignments_.founder_count()) {
     return std::nullopt;
   }
@@ -263,8 +266,17 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   return std::nullopt;
 }
 
-// A stand-in stays for as long as results keep arriving, unless the user is out of patience.
-JobStatus RemoteRun::let_agents_exit() {
+void RemoteRun::note_silent_machines() {
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    const std::optional<MachineStatus> last = read_machine_status(machines_[slot].directory);
+    fleet_.slots[slot].was_silent =
+        !last || !(last->report.left || (last->present && !last->paused));
+  }
+}
+
+// A stand-in stays for as long as results keep arriving, unless the user is out of patience. What
+// a silent host holds can wait for the next attempt.
+JobStatus RemoteRun::let_agents_exit(const Ending& ending) {
   JobStatus job = look(kLookGap);
   for (Time deadline = Time::clock::now() + kExitTime; !signals().kill;) {
     if (std::ranges::any_of(job.machines, is_still_writing))
@@ -273,10 +285,17 @@ JobStatus RemoteRun::let_agents_exit() {
     job = look(kLookGap);
   }
   is_closing_ = true;
+  note_silent_machines();
   signal_all(SIGUSR2);
+  const bool tries_again = options_.resume_attempts > 0 && is_resumable(ending);
+  const Time last_call = tries_again ? Time::clock::now() + kLastCallTime : Time::max();
   for (Time deadline = Time::max(); !processes_.empty() && Time::clock::now() < deadline;) {
     job = look(kLookGap);
     if (signals().kill) deadline = std::min(deadline, Time::clock::now() + kKillTime);
+    for (std::size_t slot = 0; slot < machines_.size() && Time::clock::now() > last_call; ++slot) {
+      const pid_t stand_in = machines_[slot].stand_in;
+      if (stand_in != 0 && fleet_.slots[slot].was_silent) processes_.kill_group_of(stand_in);
+    }
   }
   return job;
 }
@@ -324,7 +343,7 @@ Ending RemoteRun::run() {
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", slot)});
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {
-      job = let_agents_exit();
+      job = let_agents_exit(*found);
       note_earlier_finish(job);
       return check_results(job.ending.value_or(*found), job);
     }

@@ -33,11 +33,14 @@ void Stretch::take(const Clock& clock, Index steps) {
 std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
   std::vector<Model::Terms> terms;
-  while (clock_.steps() < origin_ + end)
-    terms.push_back(model_.terms(clock_.next(problem_), cells));
+  for (Index step = first; step < end; ++step) {
+    const auto known = prepared_.find(step);
+    const Tick tick = known == prepared_.end() ? clock_.next(problem_) : known->second.tick;
+    terms.push_back(model_.terms(tick, cells));
+  }
   std::vector<polder::Box<2>> boxes;
   for (const Window& window : model_.stirred(terms)) boxes.push_back(box_of(window));
-  for (Model::Terms& of_step : terms) prepared_.emplace(first++, std::move(of_step));
+  for (Model::Terms& of_step : terms) prepared_.insert_or_assign(first++, std::move(of_step));
   return boxes;
 }
 

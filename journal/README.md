@@ -57,6 +57,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [From a silent crash to the next step](recovery.md)
 - [Whom to wait for, and who gets a spare](evictions.md)
 - [Slow machines give way to spares](slow-machines.md)
+- [One rule for a sick machine](sick-machines.md)
+- [Going on with the machines that are left](going-on-in-place.md)
 - [The control store: one fresh etcd for each run](etcd.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)

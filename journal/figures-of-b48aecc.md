@@ -53,7 +53,7 @@ polder-bench machine --index $I --hosts 'host[0-51]' --key job.key --data DATA -
 
 These are of `d1c4681`, in the order in which they ran. MPI is Open MPI.
 
-| `wet` | steps | wall, s | step, ms | 10⁹ cell updates a second | pauses; crashes; [swaps](../docs/running.md#slow-machines) | goodput | against the later calm run |
+| `wet` | steps | wall, s | step, ms | 10⁹ cell updates a second | pauses; crashes; [swaps](../docs/unattended.md#sick-machines) | goodput | against the later calm run |
 |---|---|---|---|---|---|---|---|
 | nested MPI, calm | 20,000 | 113.2, with 36 s to start | **3.85** | 19.7 | | | |
 | Polder, calm | 20,000 | 75.5 | 3.72 | 20.4 | 0; 0; 2 | | |

@@ -13,6 +13,8 @@ void Faults::on_run() {
   ++run_;
   lost_one_at_start_ = all_return_ = false;
   swapped_out_.clear();
+  ailments_.clear();
+  cure();
 }
 
 void Faults::on_effect(Agent& agent, Effect& effect) {
@@ -42,6 +44,8 @@ void Faults::return_swapped_out() {
 void Faults::on_commit(const StoreEntry& entry) {
   if (!keys::is_view(entry.key)) return;
   const Pod pod = keys::pod_in(entry.key);
+  if (ledger_.view(pod).fault.find(" is sick") != std::string::npos)
+    swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
   if (ledger_.view(pod).swap.reason.empty()) return;
   swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
   if (world_.random.percent(50)) return;
@@ -53,6 +57,7 @@ void Faults::on_commit(const StoreEntry& entry) {
 
 bool Faults::inflict(FaultKind kind, Agent& victim) {
   if (!attempt(kind, victim)) return false;
+  if (kind > kHungDisk && kind != kSickMachine) cure();
   on_fault(kind, victim);
   return true;
 }
@@ -78,6 +83,7 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
   if (kind <= kDrain) return inflict_on_machines(kind, victim);
   if (kind == kDrainSeveral) return drain_several(victim);
   if (kind == kSlowLinks) return slow_links(victim);
+  if (kind == kSickMachine) return sicken(victim);
   if (kind == kOverload) return overload();
   inflict_severe(kind, victim);
   return true;
@@ -150,6 +156,34 @@ bool Faults::slow_links(Agent& victim) {
     if (other != &victim) world_.network.congest(victim.host(), other->host(), calm_from_);
   }
   return true;
+}
+
+// A pod that cannot do without the machine would rightly take its symptoms for the job's. And a
+// hang shows only against a peer.
+bool Faults::sicken(Agent& victim) {
+  const Settings& settings = world_.settings;
+  const std::optional<Pod> pod = ledger_.pod_of(victim);
+  if (!settings.protect || !pod || !is_all_well() || world_.clock.now() < calm_from_ ||
+      count_domains(ledger_.view(*pod).seats) < kDomains)
+    return false;
+  using enum Ailment;
+  const bool has_peers = Seating(settings.shape, settings.machines).seats(*pod).count >= kDomains;
+  const Ailment ailment =
+      world_.random.one_of({kNone, kDies, kIsKilled, has_peers ? kHangs : kDies});
+  if (!ailments_.insert(ailment).second) return true;  // or it may rightly pass for the job's
+  cure();
+  sick_ = &victim.host();
+  victim.strike();
+  sick_->ailment = ailment;
+  sick_->disk.full = sick_->ailment == kNone;
+  return true;
+}
+
+void Faults::cure() {
+  if (Host* host = std::exchange(sick_, nullptr)) {
+    host->ailment = Ailment::kNone;
+    host->disk.full = false;
+  }
 }
 
 // Nothing is lost, so whoever is wrongly evicted, the job must not halt.

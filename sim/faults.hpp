@@ -29,6 +29,8 @@ class Faults : public Observer {
   void slow_down(Agent& victim);
   bool drain_several(Agent& victim);
   bool slow_links(Agent& victim);
+  bool sicken(Agent& victim);
+  void cure();
   bool overload();
   bool is_all_well();
   void inflict_severe(FaultKind kind, Agent& victim);
@@ -58,7 +60,9 @@ class Faults : public Observer {
   const Scenario& scenario_;
   std::set<const Agent*> crashed_;
   std::set<const Agent*> drained_;
-  Agents swapped_out_;  // for being slow
+  Agents swapped_out_;          // for being slow or sick
+  Host* sick_ = nullptr;        // until the next fault, so it may be seated again while it is
+  std::set<Ailment> ailments_;  // in this run. None stands for a disk that fails
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
   bool all_return_ = false;  // as spares, since a pod may be left on one machine

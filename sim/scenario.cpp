@@ -119,6 +119,15 @@ void add_hung_disk(Scenario& scenario, std::uint64_t seed) {
   scenario.faults.insert(place, {dies ? kDeadDisk : kHungDisk, from});
 }
 
+void add_sickness(Scenario& scenario, std::uint64_t seed) {
+  Random random(mix(seed, 9));
+  scenario.settings.hung_after = 25s;  // longer than a hung disk holds a worker up
+  scenario.settings.resumes_by_itself = !scenario.within_promise && random.percent(50);
+  if (!scenario.settings.protect || scenario.settings.lone || !random.percent(20)) return;
+  const auto place = std::next(scenario.faults.begin(), random.below(scenario.faults.size()));
+  scenario.faults.insert(place, {kSickMachine, place->from});
+}
+
 }  // namespace
 
 bool hits_machines_singly(FaultKind kind) {
@@ -126,12 +135,31 @@ bool hits_machines_singly(FaultKind kind) {
 }
 
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{
-      "pause",          "store outage", "brief cut",          "slow-down",   "hung disk",
-      "killed worker",  "crash",        "crash in every pod", "freeze",      "machine cut",
-      "pod cut",        "drain",        "several drains",     "slow links",  "overload",
-      "stop",           "power cut",    "long cut",           "broken link", "crash of neighbours",
-      "crash of a pod", "full disk",    "dead disk",          "corrupt disk"};
+  constexpr std::array kNames{"pause",
+                              "store outage",
+                              "brief cut",
+                              "slow-down",
+                              "hung disk",
+                              "killed worker",
+                              "crash",
+                              "crash in every pod",
+                              "freeze",
+                              "machine cut",
+                              "pod cut",
+                              "drain",
+                              "several drains",
+                              "slow links",
+                              "sick machine",
+                              "overload",
+                              "stop",
+                              "power cut",
+                              "long cut",
+                              "broken link",
+                              "crash of neighbours",
+                              "crash of a pod",
+                              "full disk",
+                              "dead disk",
+                              "corrupt disk"};
   return kNames.at(index(kind));
 }
 
@@ -166,6 +194,7 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   add_slow_downs(scenario, seed);
   add_bad_links(scenario, seed);
   add_hung_disk(scenario, seed);
+  add_sickness(scenario, seed);
   return scenario;
 }
 

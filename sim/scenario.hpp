@@ -25,7 +25,8 @@ enum class FaultKind : std::uint8_t {
   kDrain,
   kDrainSeveral,  // beyond the promise, also more than their pods can do without
   kSlowLinks,  // a huge frame fills the bulk lanes of one machine for longer than the cut-off time
-  kOverload,   // many machines stall at once, and those that are evicted come back
+  kSickMachine,  // its workers die, are killed or hang, or its disk fails
+  kOverload,     // many machines stall at once, and those that are evicted come back
   // These may halt the job, which must then resume.
   kStop,
   kPowerCut,

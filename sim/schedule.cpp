@@ -157,6 +157,8 @@ class Schedule : Observer {
     if (!note) return;
 
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
+    if (note->text.find(" is sick") != std::string::npos)
+      ++coverage_["moved a sick machine's seats"];
     const bool resumes = note->kind == "plan" && note->numbers.at("superstep") > 0;
     ++coverage_[resumes ? "resumed from a job save" : "noted: " + note->kind];
   }
@@ -333,7 +335,9 @@ class Schedule : Observer {
       ++coverage_["went back to an older save"];
     } else if (reason.ends_with("--without-majority")) {
       const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk") ||
-                                 coverage_.contains("fault: dead disk") || lacks_a_first_record();
+                                 coverage_.contains("fault: dead disk") ||
+                                 coverage_.contains("fault: sick machine") ||
+                                 lacks_a_first_record();
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
       world_.settings.without_majority = true;

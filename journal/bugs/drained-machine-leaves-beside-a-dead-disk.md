@@ -12,6 +12,6 @@ So any new view between a release and the renewal of the voters sent a drained v
 **Fix.** A later view keeps each former member that still votes (`ViewChanger::draft`). The machine then waits for that view's release, and for the voters, as in any other.
 
 **Cost.** A drain that meets such a view lasts until that view has its copies too. Beside a dead disk it lasts until the job halts for that disk.
-If that view leaves the pod on one machine, it lasts until a spare comes, so [the job can halt where it used to finish](drained-voter-is-held-by-a-stranded-pod.md). No format changes.
+If that view leaves the pod on one machine, [an earlier release still holds](drained-voter-is-held-by-a-stranded-pod.md). No format changes.
 
 **Test.** `ReleasedMachines.*` in `tests/protocol/departure_test.cpp`, and the seed in `tests/faults/test_open_schedules.py`. All three fail without the fix.

@@ -1,6 +1,6 @@
 # A drained voter is held by a pod that then stands still
 
-**Open.** It is a cost of [the fix for drained voters](drained-machine-leaves-beside-a-dead-disk.md), which stays: the old bug could take the last but one copy away.
+It was a cost of [the fix for drained voters](drained-machine-leaves-beside-a-dead-disk.md), which stays: the old bug could take the last but one copy away.
 
 **Found by** independent testing of that fix on real processes, by a model.
 
@@ -10,7 +10,7 @@ Nothing is lost, and the same command resumes.
 
 **Cause.** The pod had released the machine, which stayed only for its vote. The next view forgets that release, and a pod on one machine gives no other (`PodLeader::follow_recovery`).
 
-**Considered, not built.** The machine could remember its release, or leave a stranded pod once it is dismissed, as an evicted one does. Either way it could leave with the second copy
-of a pod on one machine, and nothing says that a drained machine returns. To seat it again would undo the drain, which is a new step in the protocol.
+**Fix.** The machine remembers its release. We had feared that it could then leave with the second copy of a pod on one machine. But a machine without a vote would have left at the release,
+so this takes no copy that the pod could count on.
 
-**Test.** `test_a_released_voter_leaves_although_its_pod_is_then_stranded` in `tests/faults/test_departures.py`, an expected failure. It passes on a build from before that fix.
+**Test.** `test_a_released_voter_leaves_although_its_pod_is_then_stranded` in `tests/faults/test_departures.py`.

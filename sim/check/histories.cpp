@@ -26,6 +26,10 @@ void HistoryCheck::on_commit(const StoreEntry& entry) {
   const Plan& plan = *ledger_.plan();
   const Settings& settings = world_.settings;
   lacked_a_majority_ = lacked_a_majority_ || settings.without_majority || !settings.protect;
+  // An archive has all votes, but hears of a job save only after the disks.
+  if (const auto last = runs_.find(last_run_); world_.archive && last != runs_.end())
+    lacked_a_majority_ = lacked_a_majority_ || plan.superstep < last->second.job_save;
+  last_run_ = plan.run;
   const Point origin{plan.origin_run, plan.superstep};
   const bool is_chosen = settings.accept_older_save || !settings.resume_from.empty();
   Way way = way_to(origin);
@@ -57,9 +61,8 @@ void HistoryCheck::on_input(Agent&, Input& input) {
     known.heard_by.insert(record.ids.begin(), record.ids.end());
 }
 
-// An archive has all votes.
 bool HistoryCheck::may_have_forked() const {
-  return lacked_a_majority_ || world_.archive || std::ranges::any_of(runs_, [](const auto& entry) {
+  return lacked_a_majority_ || std::ranges::any_of(runs_, [](const auto& entry) {
            return !entry.second.voters.are_mostly_among(entry.second.heard_by);
          });
 }

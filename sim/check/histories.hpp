@@ -37,6 +37,7 @@ class HistoryCheck : public Observer {
   const Ledger& ledger_;
   std::map<std::uint64_t, Run> runs_;
   Way given_up_;
+  std::uint64_t last_run_ = 0;
   bool lacked_a_majority_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "check/violation.hpp"
 #include "model/codec.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
@@ -31,6 +32,12 @@ void OutputCheck::require_complete() const {
 // one may be resumed when its disks are back.
 void OutputCheck::on_commit(const StoreEntry& entry) {
   if (entry.key == keys::kEnding) check_stop(decode<Ending>(entry.value));
+  if (ledger_.plan()) {
+    const PodView& first = ledger_.view(Pod{0});
+    has_lacked_a_third_ = (has_lacked_a_third_ && entry.key != keys::kPlan) ||
+                          has_one_domain(first) ||
+                          (world_.settings.shape.pod_count() == 1 && machines_of(first).size() < 3);
+  }
   if (entry.key != keys::kPlan) return;
   passed_.clear();
   const Plan& plan = *ledger_.plan();
@@ -84,6 +91,11 @@ bool OutputCheck::can_replay(const Plan& plan, const Shown& shown) const {
   });
 }
 
+// Three, unless pod 0 has stood still, or is the whole job and has been down to two machines.
+std::ptrdiff_t OutputCheck::disks_for_causes() const {
+  return world_.settings.lone ? 1 : has_lacked_a_third_ ? 2 : 3;
+}
+
 void OutputCheck::check_causes(const Agent& root, Round round) {
   const Plan& plan = *ledger_.plan();
   if (!plan.causes && first_observed_.value_or(round) >= round) return;
@@ -97,7 +109,7 @@ void OutputCheck::check_causes(const Agent& root, Round round) {
   const auto copies =
       std::ranges::count_if(world_.hosts, holds) + std::ranges::count_if(world_.wrecks, holds);
   const bool is_archived = !world_.archive || has_causes(*world_.archive, shown);
-  require(copies >= (world_.settings.lone ? 1 : 2) && is_archived,
+  require(copies >= disks_for_causes() && is_archived,
           "{} printed round {} while its causes were on {} disks{}", root.member().name,
           index(round), copies, is_archived ? "" : ", and not in the archive");
 }

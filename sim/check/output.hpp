@@ -41,6 +41,7 @@ class OutputCheck : public Observer {
   void check_causes(const Agent& root, Round round);
   void follow_resume(const Plan& plan);
   void check_stop(const Ending& ending) const;
+  std::ptrdiff_t disks_for_causes() const;
   bool is_cut_off(const Agent& root) const;  // from some of its pod
   bool was_lost(const Printing& printing) const;
 
@@ -55,6 +56,7 @@ class OutputCheck : public Observer {
   std::map<std::string, std::size_t> places_;
   std::vector<Printing> printings_;                   // the last of each line so far
   std::map<JobId, std::vector<Printing>> set_aside_;  // the same of earlier jobs
+  bool has_lacked_a_third_ = false;                   // in this run
 };
 
 }  // namespace polder::sim

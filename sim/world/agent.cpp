@@ -33,7 +33,8 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
       machine_(std::make_unique<Machine>(world.settings, std::move(self), world.clock.now(), heap(),
                                          std::bind_front(&Agent::table_of, this))) {
   host_.agent = this;
-  if (host.disk.full || host.disk.is_dead) strike();  // the fault outlasts the agent that it hit
+  if (host.disk.full || host.disk.is_dead || host.ailment != Ailment::kNone)
+    strike();  // the fault outlasts the agent that it hit
   inbox_.emplace_back(input::Probed{host.probe_time});
   after(0s, [this] { tick(); });
 }
@@ -80,9 +81,12 @@ void Agent::pause(Duration length) {
   });
 }
 
-void Agent::kill_worker(Rank rank) {
+void Agent::kill_worker(Rank rank, bool is_from_outside) {
   if (const auto worker = workers_.extract(rank)) worker.mapped()->agent_side().dismiss(rank);
-  post(input::WorkerEnded{.rank = rank, .killed = true, .how = "was killed by SIGKILL"});
+  post(input::WorkerEnded{
+      .rank = rank,
+      .killed = is_from_outside,
+      .how = is_from_outside ? "was killed by SIGKILL" : "was killed by SIGBUS"});
 }
 
 void Agent::strike() {
@@ -249,6 +253,7 @@ void Agent::carry_out(effect::Exit& exit) {
   if (exit.once_printed && !host_.disk.full && !host_.disk.is_dead)
     host_.disk.record = exit.once_printed;
   host_.refuses = true;
+  host_.quarantine.note_exit(exit.sickness, !exit.ending, world_.clock.now());
   const bool hands_over = !exit.ending || exit.ending->outcome == Outcome::kUnknown;
   keeps_store_until_ = world_.clock.now() + (hands_over ? kHandover : kLinger);
   die();

@@ -40,7 +40,7 @@ class Agent {
   void hear(Rank rank, const FromWorker& message);
 
   void pause(Duration length);
-  void kill_worker(Rank rank);
+  void kill_worker(Rank rank, bool is_from_outside = true);
   void die();  // at once, and in silence
 
   // Notes a fault for which it may rightly be evicted.

@@ -7,6 +7,7 @@
 
 #include "model/frame.hpp"
 #include "protocol/io.hpp"
+#include "protocol/membership/quarantine.hpp"
 
 namespace polder::sim {
 
@@ -52,6 +53,9 @@ struct Disk {
   bool is_dead = false;  // it hangs until the next run
 };
 
+// What befalls every worker of a host as it computes.
+enum class Ailment : std::uint8_t { kNone, kDies, kIsKilled, kHangs };
+
 // An address and a disk, which outlast the agents that come and go there.
 struct Host {
   std::size_t number = 0;
@@ -59,6 +63,8 @@ struct Host {
   std::string domain;
   Disk disk;
   ProbeTime probe_time = std::chrono::microseconds(40);
+  Ailment ailment{};
+  Quarantine quarantine;
   Agent* agent = nullptr;  // while one runs
   bool refuses = false;    // without an agent, it refuses connections and is not merely silent
 };

@@ -107,6 +107,14 @@ void Worker::wake() { wake_after(kWakeUp); }
 
 void Worker::compute() {
   World& world = agent_.world();
+  if (const Ailment ailment = agent_.host().ailment; ailment != Ailment::kNone) {
+    agent_.after({}, [ailment, weak = weak_from_this()] {
+      const auto self = weak.lock();
+      if (self && ailment != Ailment::kHangs)
+        self->agent_.kill_worker(self->rank_, ailment == Ailment::kIsKilled);
+    });
+    while (true) sleep();
+  }
   const bool slow = world.weather.slow_pod == world.settings.shape.pod_of(rank_);
   const Duration most = world.weather.round * (slow ? kSlowdown : 1);
   wake_after(world.random.between(most / 2, most));

@@ -44,6 +44,7 @@ Agent& World::boot(Host& host, bool founder, bool standby) {
   self.member.name = fmt::format("m{}", agents.size());
   self.founder = founder;
   self.standby = standby;
+  self.exclusion = host.quarantine.exclusion(clock.now());
   for (Observer* observer : observers) observer->on_boot(self);
   Agent& agent = agents.emplace_back(*this, host, store(), std::move(self));
   agents_by_id_[agent.member().id] = &agent;
@@ -59,6 +60,7 @@ void World::crash(Host& host, bool refuses) {
   }
   wrecks.push_back(host);
   host.disk = {};
+  host.quarantine = {};
   host.refuses = refuses;
 }
 

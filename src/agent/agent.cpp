@@ -12,6 +12,7 @@
 #include "model/errors.hpp"
 #include "os/ipc/shared_memory.hpp"
 #include "protocol/lifecycle/ownership.hpp"
+#include "protocol/membership/quarantine.hpp"
 
 namespace polder {
 namespace {
@@ -27,12 +28,16 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
   if (options.settings.slow_after && options.settings.protect) cpu_probe.emplace();
   std::optional<Eviction> evicted;
   std::optional<std::uint64_t> own_run;
+  Quarantine quarantine;
+  const bool is_relaunched = options.settings.resumes_by_itself;
   while (true) {
+    options.settings.resumes_by_itself = is_relaunched || options.resume_attempts > 0;
     Volunteer self{.member = options.member,
                    .standby = options.standby || evicted,
                    .fingerprint = fingerprint,
                    .own_run = own_run};
     self.member.id = random_id();
+    self.exclusion = quarantine.exclusion(Time::clock::now());
     self.memory_bytes = available_memory_bytes();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
@@ -44,10 +49,15 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
 
     if (const std::optional<JobId> job = driver.job()) {
       options.settings.own_job = job;
+      // An attempt that has only led back into the same run was no resume.
+      if (own_run == driver.run_id() && !evicted &&
+          !(ending && ending->outcome == Outcome::kUnknown))
+        ++options.resume_attempts;
       own_run = driver.run_id();
       options.settings.accept_older_save = false;
     }
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
+    quarantine.note_exit(driver.sickness(), evicted.has_value(), Time::clock::now());
     if (evicted) {
       reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
       options.hints = driver.peers();

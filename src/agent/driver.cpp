@@ -278,7 +278,8 @@ void Driver::on_turn() {
   }
   if (const auto bytes = machine_ ? memory_watch_.weigh(*machine_, clock()) : std::nullopt)
     on_input(input::Weighed{*bytes});
-  if (const auto hang = find_hung_disk({})) on_input(input::DiskFailed{*hang});
+  if (const auto hang = find_hung_disk({}))
+    on_input(input::DiskFailed{*hang, disk_.is_in_archive() || causes_.is_in_archive()});
   workers_.tick(clock());
   if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
@@ -420,6 +421,7 @@ void Driver::perform(effect::Note effect) {
 void Driver::perform(effect::Exit effect) {
   exit_began_ = clock();
   ending_ = std::move(effect.ending);
+  sickness_ = std::move(effect.sickness);
   if (ending_ && ending_->outcome != Outcome::kFinished) {
     self_.start_over = options_.settings.start_over;
     self_.own_job = options_.settings.own_job;

@@ -36,9 +36,10 @@ class Driver {
 
   // The addresses of some machines that were in the run.
   std::vector<std::string> peers() const;
-  std::optional<JobId> job() const;  // if it has come to a run
-  std::uint64_t run_id() const;      // only if it has a job
-  Eviction eviction() const;         // if `run` gave no ending
+  std::optional<JobId> job() const;                          // if it has come to a run
+  std::uint64_t run_id() const;                              // only if it has a job
+  Eviction eviction() const;                                 // if `run` gave no ending
+  const std::string& sickness() const { return sickness_; }  // as in effect::Exit
 
  private:
   std::optional<std::string> find_hung_disk(Duration grace);
@@ -111,6 +112,7 @@ class Driver {
   Time report_due_;
   std::optional<Time> exit_began_;
   std::optional<Ending> ending_;
+  std::string sickness_;
   std::optional<DiskRecord> once_printed_;
 };
 

@@ -33,6 +33,7 @@ struct Context {
 
   // Stands still while this machine is paused, so that it blames nobody for its own absence.
   Time now;
+  Duration paused_for{};
 
   // After a long pause it may have been replaced, and the news that waited for it is stale. So it
   // decides nothing for the whole job until the present has had time to reach it.
@@ -53,6 +54,9 @@ struct Context {
   // What the spares that keep in touch with this machine have recorded.
   std::map<MachineId, Voters::Edition> spares;
   std::optional<Time> draining_since;
+  bool was_sick = false;     // lately, under an earlier id
+  std::string disk_failure;  // the first. No later write counts
+  std::string sickness;      // for which it gives up its seats
 
   // Something changed that others should hear of before the next heartbeat.
   bool stirred = false;
@@ -131,6 +135,13 @@ struct Context {
     const Progress& progress = position[kJobLevel];
     return decisions.stopping && !has_printed_beyond(progress.passed) &&
            progress.superstep >= std::max(decisions.next_line.superstep, decisions.storing);
+  }
+
+  // How long the job waits for machines without which it cannot go on. One that resumes by itself
+  // waits about as long as a resume takes. See journal/going-on-in-place.md.
+  Duration patience() const {
+    return settings.resumes_by_itself ? std::min(settings.cut_off, 2500ms + 2 * settings.dead_after)
+                                      : settings.cut_off;
   }
 
   // The copies that a save needs before it counts.

@@ -99,6 +99,7 @@ struct Spilled {
 // A write failed, as on a full disk.
 struct DiskFailed {
   std::string reason;
+  bool is_of_archive = false;  // so no other machine would do better
 };
 
 // The answer to Print, in the same order: all its lines are written.
@@ -249,6 +250,7 @@ struct Note {
 struct Exit {
   std::optional<Ending> ending;
   std::optional<DiskRecord> once_printed;  // to write last, if every Print has succeeded by then
+  std::string sickness;                    // if it should be kept out for a while
 };
 
 }  // namespace effect

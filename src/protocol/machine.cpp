@@ -11,6 +11,7 @@
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/lifecycle/spare_file_server.hpp"
 #include "protocol/membership/departure.hpp"
+#include "protocol/membership/loss_watch.hpp"
 #include "protocol/membership/spare_contacts.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/observations/cause_holder.hpp"
@@ -44,13 +45,18 @@ class Machine::Parts {
     self_.own_job = context_.settings.own_job;
     self_.former_job = context_.settings.former_job;
     context_.table_of = std::move(table_of);
+    context_.was_sick = self_.exclusion.has_value();
+    if (self_.exclusion) context_.post.keep_out_until(now + self_.exclusion->left);
   }
 
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
   Time next_turn() const;
   Status status(Status::Scope scope) const {
-    return status_of(context_, pod_member_ ? &*pod_member_ : nullptr, scope);
+    Status status = status_of(context_, pod_member_ ? &*pod_member_ : nullptr, scope);
+    if (const Duration left = context_.post.exclusion_left(); left > 0s && !pod_member_)
+      status.exclusion = {self_.exclusion.value().reason, left};
+    return status;
   }
 
  private:
@@ -66,6 +72,7 @@ class Machine::Parts {
   void take_seat();
   void choose_keepers();
   void receive(const input::StoreListed& listing);
+  void note_failure(const input::DiskFailed& failed);
   void drain();
   void leave_if_it_may();
 
@@ -113,7 +120,9 @@ class Machine::Parts {
 void Machine::Parts::keep_time(Time now) {
   const Duration gap = now - std::exchange(real_now_, now);
   const Duration rest = turn_ - turn_of(context_.settings);
-  context_.now += gap > rest + kLongestTurn ? rest + kTurn : gap;
+  const Duration awake = gap > rest + kLongestTurn ? rest + kTurn : gap;
+  context_.now += awake;
+  context_.paused_for += gap - awake;
   if (gap > context_.settings.dead_after / 2) context_.dazed_until = context_.now + kDaze;
 }
 
@@ -126,6 +135,11 @@ void Machine::Parts::handle(Input input, Time now) {
   const bool is_from_peer = std::holds_alternative<input::Received>(input) ||
                             std::holds_alternative<input::Refused>(input);
   if (exited_ || (ending_broadcast_ && !is_from_peer)) return;
+  // A write may rest on an earlier one that has failed.
+  const bool is_written = std::holds_alternative<input::FileWritten>(input) ||
+                          std::holds_alternative<input::RecordWritten>(input) ||
+                          std::holds_alternative<input::CausesWritten>(input);
+  if (is_written && !context_.disk_failure.empty()) return;
   const bool is_step = std::holds_alternative<input::Received>(input) ||
                        std::holds_alternative<input::Flowing>(input) ||
                        std::holds_alternative<input::WorkerSaid>(input);
@@ -157,11 +171,7 @@ void Machine::Parts::handle(Input input, Time now) {
                 .note_read(std::move(read));
           },
           [&](input::Spilled& spilled) { pod_member_->note_spilled(spilled); },
-          [&](input::DiskFailed& failed) {
-            has_disk_failed_ = true;
-            context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
-                                                            context_.self.name, failed.reason));
-          },
+          [&](input::DiskFailed& failed) { note_failure(failed); },
           [&](input::Printed& printed) {
             context_.decisions.has_kept_lines |= printed.is_only_kept;
             pod_member_->note_printed();
@@ -396,6 +406,14 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
   take_seat();
 }
 
+void Machine::Parts::note_failure(const input::DiskFailed& failed) {
+  has_disk_failed_ = true;
+  std::string what =
+      fmt::format("{} cannot write to its disk: {}", context_.self.name, failed.reason);
+  if (failed.is_of_archive) return context_.conclude(Outcome::kHalted, std::move(what));
+  if (context_.disk_failure.empty()) context_.disk_failure = std::move(what);
+}
+
 void Machine::Parts::drain() {
   departure_.ask_to_drain();
   if (!pod_member_ && !departure_.awaits_a_plan()) applicant_.withdraw();
@@ -403,7 +421,9 @@ void Machine::Parts::drain() {
 
 void Machine::Parts::leave_if_it_may() {
   if (!pod_member_) {
-    if (!departure_.may_leave(applicant_.silence())) return;
+    // It comes back to be kept out, and tries its disk again.
+    const bool is_unfit = !context_.disk_failure.empty() && context_.post.exclusion_left() == 0s;
+    if (!is_unfit && !departure_.may_leave(applicant_.silence())) return;
     applicant_.withdraw();
     leave(departure_.farewell(applicant_.silence()));
   } else if (pod_member_->is_leaving()) {
@@ -515,7 +535,7 @@ void Machine::Parts::check_waits() {
 
 void Machine::Parts::check_silence() {
   const Duration cut_off = context_.settings.cut_off;
-  if (!pod_member_ && applicant_.silence() > cut_off + 1s) {
+  if (!pod_member_ && applicant_.silence() > (context_.plan ? context_.patience() : cut_off) + 1s) {
     return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
   }
   context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
@@ -526,6 +546,7 @@ void Machine::Parts::check_silence() {
                                   index(*context_.roster->pod_of(id)), seconds(cut_off),
                                   name_of({id}), context_.self.name));
   }
+  if (pod_member_ && !pod_member_->is_leaving()) watch_for_losses(context_);
   check_waits();
   // Nobody tells a machine that is leaving of the next view.
   if (pod_member_ && (context_.draining_since || pod_member_->is_leaving()))
@@ -546,9 +567,8 @@ void Machine::Parts::propose_verdict() {
   if (context_.plan && !is_seated && ending.outcome == Outcome::kHalted)
     ending.outcome = Outcome::kUnknown;
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
-  const bool deaf =
-      context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
-      context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
+  const bool deaf = context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
+                    context_.now - context_.post.last_heard_anybody() > context_.patience() / 2;
   if (deaf || !is_seated) {
     ending.was_alone = is_seated || ending.outcome == Outcome::kFailed;
     if (pod_member_) pod_member_->close(ending);
@@ -582,7 +602,9 @@ void Machine::Parts::leave(std::optional<Ending> ending) {
   if (pod_member_) pod_member_->stop_workers();
   const auto once_printed =
       pod_member_ && ending ? pod_member_->record_once_printed() : std::nullopt;
-  context_.emit(effect::Exit{std::move(ending), once_printed});
+  context_.emit(
+      effect::Exit{std::move(ending), once_printed,
+                   context_.sickness.empty() ? context_.disk_failure : context_.sickness});
   exited_ = true;
 }
 

@@ -7,7 +7,6 @@
 
 #include "protocol/leaders/pod_tree.hpp"
 #include "protocol/lifecycle/first_mark.hpp"
-#include "protocol/membership/worker_death.hpp"
 
 namespace polder {
 namespace {
@@ -59,6 +58,8 @@ void PodMember::enter_view() {
   }
   orders_.limits.back() = {};  // the pod's own rounds start afresh
   term_.emplace(context_, pod_);
+  hang_watch_.enter_view();
+  triage_.enter_view();
   publication_store_.note_new_view();
   observations_.enter_view();
   causes_.enter_view();
@@ -113,6 +114,7 @@ void PodMember::receive(Letter letter) {
           [&](Report& report) {
             learn(report.decisions);
             if (term_->leader && context_.post.is_newest(letter)) {
+              term_->rank_mover->note(from.id, report);
               term_->leader->receive(from.id, std::move(report));
             }
           },
@@ -145,6 +147,7 @@ void PodMember::pass_on(const Contact& from, RoundMessage message) {
 void PodMember::obey(Orders orders) {
   pod_summaries_.learn(std::exchange(orders.summaries, {}));
   term_->ordered = context_.now;
+  term_->orders_sent_at = orders.sent_at;
   // Until the leader has heard from all, it knows less than this machine does.
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
@@ -207,8 +210,7 @@ void PodMember::note_end(const input::WorkerEnded& ended) {
   if (!is_running(ended.rank) || failure_) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
-  if (!position || term_->casualty) return;
-  term_->casualty = judge_death(context_, view(), ended, *position);
+  if (position) triage_.note_death(ended, *position);
 }
 
 void PodMember::note_spilled(const input::Spilled& spilled) {
@@ -232,7 +234,7 @@ bool PodMember::directs() const {
 
 // The next view may be long in coming, as while the store elects a leader.
 bool PodMember::sees_a_fault() const {
-  return term_->casualty || !term_->failure_detector.suspects().empty();
+  return triage_.has_a_symptom() || !term_->failure_detector.suspects().empty();
 }
 
 bool PodMember::is_protected() const {
@@ -247,7 +249,7 @@ void PodMember::deliver() {
   if (!printer_.is_backed_up()) {
     for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.deliver(orders_);
   }
-  if (directs()) print_lines();
+  if (directs() && context_.sickness.empty()) print_lines();  // or the next root repeats them
 }
 
 // Of the slowest worker of the first seat. No report delays it.
@@ -327,6 +329,7 @@ void PodMember::think() {
   if ((orders_.standing.all_running || is_idle) && term_->has_orders)
     publication_store_.keep_mirrored();
   copier_.sweep();
+  hang_watch_.think(orders_.has_an_idle_seat);
   report();
   if (term_->leader) lead();
   change_view_if_needed();
@@ -341,7 +344,7 @@ bool PodMember::is_at_ease() const {
     const Condition condition = entry.second.condition();
     return condition.pressed || condition.done || entry.second.keeps_others_waiting();
   };
-  return term_->has_orders && is_whole && !context_.draining_since && !term_->casualty &&
+  return term_->has_orders && is_whole && !context_.draining_since && !triage_.has_a_symptom() &&
          reads_.is_idle() && causes_.is_at_ease() && term_->failure_detector.is_at_ease() &&
          std::ranges::none_of(workers_by_seat_, is_busy);
 }
@@ -377,6 +380,9 @@ void PodMember::report() {
       std::ranges::all_of(workers_by_seat_, [](const auto& entry) { return entry.second.waits(); });
   report.decisions = context_.decisions;
   report.draining_for = context_.now - context_.draining_since.value_or(context_.now);
+  report.has_an_idle_seat = hang_watch_.has_an_idle_seat();
+  report.paused_for = context_.paused_for;
+  if (term_->orders_sent_at) report.echo = *term_->orders_sent_at + since_last_orders();
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
@@ -415,7 +421,11 @@ void PodMember::change_view_if_needed() {
     return context_.conclude(Outcome::kHalted, fault + ", and protection is off");
   }
   view_changer.prepare_to_replace(term_->failure_detector.suspects(), base);
-  if (term_->casualty) return view_changer.propose(*term_->casualty, base);
+  if (triage_.has_a_symptom()) {
+    if (const std::optional<Change> cure = triage_.judge(view_changer))
+      view_changer.propose(*cure, base);
+    return;
+  }
   if (!term_->leader) return;
   const Orders::Standing& pod = orders_.standing;
   const bool may_lack_logs = term_->has_orders && !pod.all_running && !pod.dismissed;

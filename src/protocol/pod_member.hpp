@@ -6,6 +6,7 @@
 #include "protocol/leaders/pod_leader.hpp"
 #include "protocol/lifecycle/disk_recorder.hpp"
 #include "protocol/membership/failure_detector.hpp"
+#include "protocol/membership/hang_watch.hpp"
 #include "protocol/membership/rank_mover.hpp"
 #include "protocol/membership/view_changer.hpp"
 #include "protocol/observations/causes.hpp"
@@ -66,9 +67,9 @@ class PodMember {
     FailureDetector failure_detector;
     ViewChanger view_changer;
     Time ordered;  // last, or else when the view began
+    std::optional<Duration> orders_sent_at;
     std::optional<PodLeader> leader;
     std::optional<RankMover> rank_mover;  // with the leader
-    std::optional<Change> casualty;
     bool has_orders = false;
     ConditionTimer restoring;
     Report::Standing reported;
@@ -116,6 +117,9 @@ class PodMember {
   PodSummaries pod_summaries_{context_, pod_};
   std::map<Seat, SeatWorkers> workers_by_seat_;
   Causes causes_{context_, pod_, observations_, workers_by_seat_};
+  Triage triage_{context_, pod_};
+  HangWatch hang_watch_{
+      context_, triage_, {workers_by_seat_, reads_, read_server_, causes_, pod_summaries_}};
   std::optional<Term> term_;
   std::optional<JobLeader> job_leader_;
 

@@ -34,6 +34,9 @@ struct Settings {
   Duration expected_crash_gap = std::chrono::seconds(200);  // in the whole fleet, until measured
   // The least time for which a machine is slow before a spare takes over. None: it never does.
   std::optional<Duration> slow_after = std::chrono::seconds(3);
+  // The least time for which a worker keeps others waiting before it counts as hung. None: never.
+  std::optional<Duration> hung_after = std::chrono::minutes(2);
+  bool resumes_by_itself = false;       // after a halt, by --resume-attempts
   bool start_over = false;              // ignore job saves
   bool accept_changed_program = false;  // resume although the program or its scripts differ
   bool accept_changed_inputs = false;   // or its settings and other data files

@@ -37,6 +37,7 @@ struct Status {
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
   std::uint64_t log_budget_bytes = 0;
   std::uint64_t seat_memory_bytes = 0;  // that a spare will need for its workers
+  std::optional<Exclusion> exclusion;   // while this machine is kept out
 };
 
 // A spare has no pod member.

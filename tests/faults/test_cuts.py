@@ -259,3 +259,15 @@ def test_a_machine_with_a_wrong_key_gets_nowhere(make_cluster, network, tmp_path
     wait_until(lambda: not stranger.processes(), "it to leave nothing behind")
     cluster.finish(agents)
     assert rollbacks(agents[0].status()) == [0, 0]
+
+
+def test_a_machine_with_a_slow_link_gives_way_to_a_spare(make_cluster, network):
+    cluster = make_cluster("--dead-after 5", "--burst-cells", 1 << 12)
+    agents = cluster.start(cluster.hosts)
+    agents[0].wait_for_superstep(5)
+    agents += cluster.start(network.add_hosts(1))
+    queue = [*cluster.hosts[4].prefix, "tc", "qdisc"]
+    assert run(*queue, *"add dev eth0 root tbf rate 2mbit burst 4kb latency 1s".split()).status == 0
+    agents[4].wait_for(lambda now: any(machine.get("kept_out") for machine in now["machines"]))
+    assert run(*queue, *"del dev eth0 root".split()).status == 0
+    cluster.finish(agents)

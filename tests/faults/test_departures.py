@@ -259,7 +259,7 @@ def test_one_hung_disk_holds_up_no_other_pods_saves(counter):
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_a_disk_that_stays_hung_halts_the_job(counter, is_stopped):
+def test_a_machine_whose_disk_stays_hung_gives_up_its_seat(counter, is_stopped):
     counter.slow_disks = "../hung"
     options = "--shape 2x3 --local 6 --cut-off-after 5"
     job = counter.start(f"{options} {NO_JOB_SAVES if is_stopped else ''}")
@@ -268,8 +268,12 @@ def test_a_disk_that_stays_hung_halts_the_job(counter, is_stopped):
     marker.touch()
     if is_stopped:
         job.launcher.terminate()
+    sickness = f"{machine['id']} is sick: {machine['id']} cannot write to its disk"
+    wait_until(lambda: sickness in job.stderr, "its seat to move")
+    if not is_stopped:
+        job.launcher.terminate()
     result = job.finish(120)
-    assert result.status == 75 and f"{machine['id']} cannot write to its disk" in result.stderr
+    assert result.status == 75 and "it was asked to stop" in result.stderr.splitlines()[-1]
     marker.unlink()
     counter.finish(counter.start(options))
 
@@ -299,8 +303,6 @@ def test_a_drained_voter_stays_until_the_voters_have_changed(counter):
     counter.finish(job)
 
 
-# Not strict: on a busy host the machine with the held disk may be evicted, and the voters follow.
-@pytest.mark.xfail(reason="drained-voter-is-held-by-a-stranded-pod")
 def test_a_released_voter_leaves_although_its_pod_is_then_stranded(counter):
     counter.slow_disks = "hung"
     options = f"--shape 2x3 --local 6 --no-respawn --cut-off-after 6 {NO_JOB_SAVES}"

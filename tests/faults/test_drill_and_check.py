@@ -180,6 +180,16 @@ def test_a_drill_tries_every_kind_of_fault(tmp_path):
     assert '"rollback"' in (tmp_path / "drill" / "rough" / "events.jsonl").read_text()
 
 
+@pytest.mark.parametrize(
+    "kind, trace", [("sick", " is sick"), ("hang", "kept the others waiting"), ("pod", "run 2")]
+)
+def test_a_drill_plays_sick_machines_and_a_lost_pod(tmp_path, kind, trace):
+    drill = f"drill --shape 2x3 --faults {kind} --every 2 --save-every job=5"
+    result = try_mixer(tmp_path, f"{drill} --dir {tmp_path / 'drill'}", 40, "--always-crawl")
+    assert result.status == 0, result
+    assert trace in (tmp_path / "drill" / "rough" / "events.jsonl").read_text()
+
+
 def test_a_drills_cut_is_real(tmp_path):
     drill = f"drill --shape 2x3 --faults cut --seed 2 --every 1 --dir {tmp_path / 'drill'}"
     result = try_mixer(tmp_path, drill, 60, "--always-crawl")

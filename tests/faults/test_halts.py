@@ -260,15 +260,28 @@ def mount_small_disk(as_root):
         subprocess.run(["umount", "--lazy", folder], check=True)
 
 
-@pytest.mark.parametrize("disk", ["m4", "."], ids=["of one machine", "of all"])
-def test_a_full_disk_halts_and_loses_nothing(mount_small_disk, start_mixer, tmp_path, disk):
-    folder = (tmp_path / "job0" / disk).resolve()
+def fill(folder):
+    with (folder / "ballast").open("ab") as ballast:
+        subprocess.run(["cat", "/dev/zero"], stdout=ballast, stderr=subprocess.DEVNULL)
+
+
+def test_one_machines_full_disk_halts_nothing(mount_small_disk, start_mixer, tmp_path):
+    folder = tmp_path / "job0" / "m4"
+    mount_small_disk(folder)
+    mixer, job = start_mixer("2x3", SAVING)
+    wait_until_whole(job, saved=10)
+    while "No space left" not in job.stderr and job.launcher.poll() is None:
+        fill(folder)
+    mixer.finish(job)
+
+
+def test_a_full_disk_halts_and_loses_nothing(mount_small_disk, start_mixer, tmp_path):
+    folder = tmp_path / "job0"
     mount_small_disk(folder)
     mixer, job = start_mixer("2x3", SAVING)
     saved = wait_until_whole(job, saved=10)["saved"]
     while job.launcher.poll() is None:
-        with (folder / "ballast").open("ab") as ballast:
-            subprocess.run(["cat", "/dev/zero"], stdout=ballast, stderr=subprocess.DEVNULL)
+        fill(folder)
     result = job.finish()
     assert result.status == HALTED and "No space left" in result.stderr.splitlines()[-1]
 

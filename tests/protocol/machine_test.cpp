@@ -15,6 +15,8 @@
 namespace polder {
 namespace {
 
+constexpr bool kOfArchive = true;  // so a failed write halts the job
+
 constexpr JobId kJob{7};
 constexpr int kSpare = 9;
 
@@ -220,7 +222,7 @@ TEST_F(OneMachine, StaysIfTheJobIsStoppingBeforeItHasThePlan) {
 TEST_F(OneMachine, TellsNobodyOfAnEndingBeforeTheStoreHasIt) {
   join(1);
   hear(kSpare, StandingBy{});
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   ASSERT_TRUE(proposed_ending());
   EXPECT_FALSE(sent_to<Ending>(0) || sent_to<Ending>(kSpare) || did<effect::WriteRecord>());
   commit_ending();
@@ -229,7 +231,7 @@ TEST_F(OneMachine, TellsNobodyOfAnEndingBeforeTheStoreHasIt) {
 
 TEST_F(OneMachine, GivesUpItsOwnEndingForTheOneThatTheStoreHas) {
   join(1);
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   take(input::StoreChanged{
       {.key = keys::kEnding, .value = encode(Ending{Outcome::kFinished}).header}});
   EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kFinished);
@@ -237,7 +239,7 @@ TEST_F(OneMachine, GivesUpItsOwnEndingForTheOneThatTheStoreHas) {
 
 TEST_F(OneMachine, WithdrawsItsHaltOnHearingThatItWasEvicted) {
   join(3);
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   ASSERT_TRUE(proposed_ending());
   PodView view = numbered(1, view_of({kSpare, 4, 5}));
   view.evicted = {machine(3)};
@@ -247,7 +249,7 @@ TEST_F(OneMachine, WithdrawsItsHaltOnHearingThatItWasEvicted) {
 
 TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
   join(1);
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   for (int turn = 0; turn < 10; ++turn) hear(0, Pulse{});
   EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kHalted);
 }
@@ -260,7 +262,7 @@ TEST_F(OneMachine, NamesNoSaveInMemoryInAHaltForItsDisk) {
     return decode<Ending>(proposed_ending().value()).in_memory;
   };
   EXPECT_EQ(named_after(input::PrintFailed{"no reader"}), Superstep{9});
-  EXPECT_EQ(named_after(input::DiskFailed{"no space"}), Superstep{});
+  EXPECT_EQ(named_after(input::DiskFailed{"no space", kOfArchive}), Superstep{});
 }
 
 TEST_F(OneMachine, RecordsPrintedLinesNoFasterThanItsDiskTakesThem) {
@@ -291,7 +293,7 @@ TEST_F(OneMachine, RecordsPrintedLinesNoFasterThanItsDiskTakesThem) {
 TEST_F(OneMachine, DoubtsAHaltThatTheStoreNeverConfirmedAlthoughItWasAskedToStop) {
   join(1);
   take(input::StopAsked{});
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   for (int turn = 0; turn < 10; ++turn) hear(0, Pulse{});
   const Ending ending = sent_to<Ending>(0).value();
   EXPECT_TRUE(ending.was_asked && ending.was_alone);
@@ -484,7 +486,7 @@ TEST_F(EvictedAlive, WritesItsCopiesToItsDiskIfTheJobHalts) {
 }
 
 TEST_F(EvictedAlive, CannotHaltTheJob) {
-  take(input::DiskFailed{"no space"});
+  take(input::DiskFailed{"no space", kOfArchive});
   EXPECT_TRUE(did<effect::Exit>());
   EXPECT_FALSE(proposed_ending());
 }
@@ -675,7 +677,7 @@ TEST_F(OneMachine, StaysForThePlanIfItIsDrainedAfterOfferingASave) {
 TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {
   for (const std::uint64_t before : {0, 4}) {
     write_copies(Superstep{before});
-    take(input::DiskFailed{"no space"});
+    take(input::DiskFailed{"no space", kOfArchive});
     commit_ending();
     EXPECT_EQ(sent_to<Ending>(1).value().job_save, before == 0 ? Superstep{} : kSave);
     EXPECT_EQ(did<effect::WriteRecord>().value().record.job_save, kSave);

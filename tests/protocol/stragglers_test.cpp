@@ -100,7 +100,7 @@ TEST_F(SlowMachines, AreGivenLongerAfterEachSwapThatDidNotLast) {
 
 TEST_F(SlowMachines, GiveWayOnlyToAMuchFasterSpareThatNobodyNeeded) {
   hear(5, 100us);
-  const Change swap{.drained = machine(5), .swap = Swap{}};
+  const Change swap{.drained = machine(5), .swap = Swap{}, .wants_faster = true};
   EXPECT_EQ(seats_after(swap, {{8, 90us}, {9, 40us}}, 3s), "m3 m4 m9");
   EXPECT_EQ(seats_after(swap, {{8, 90us}, {9, 0us}}, 3s), "");
   EXPECT_EQ(seats_after(swap, {{9, 40us}}, 2s), "");

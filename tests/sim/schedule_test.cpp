@@ -62,6 +62,17 @@ TEST(Schedules, KeepThePromisesWhileSlowMachinesAreSwapped) {
   EXPECT_GT(score.coverage["noted: slow"], 50);
 }
 
+TEST(Schedules, KeepThePromisesWhileMachinesFallSickAndFleetsShrink) {
+  const Seeds seeds{.count = 200, .processes = std::thread::hardware_concurrency()};
+  Score score = try_seeds(seeds, [](std::uint64_t seed) {
+    return run_schedule(seed, Verbosity::kSilent, Plant::kNone,
+                        {FaultKind::kSickMachine, FaultKind::kCrashNeighbours});
+  });
+  EXPECT_EQ(score.passed, seeds.count);
+  EXPECT_GT(score.coverage["moved a sick machine's seats"], 50);
+  EXPECT_GT(score.coverage["resumed short-handed"], 0);
+}
+
 TEST(Schedules, KeepThePromisesWhileSeveralMachinesAreDrained) {
   const Seeds seeds{.count = 500, .processes = std::thread::hardware_concurrency()};
   Score score = try_seeds(seeds, [](std::uint64_t seed) {

@@ -22,12 +22,15 @@ Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
       allocator_(allocator),
       on_input_(std::move(on_input)),
       archive_(std::move(archive)),
-      reserve_(directory_ / kReserveFile) {
+      reserve_(directory_ / kReserveFile) {}
+
+void Disk::prepare() const {
   create_directories_durably(saves_.path());
   saves_.remove_drafts();
 }
 
 void Disk::offer_to(Volunteer& self) const {
+  prepare();
   RecordReading reading = read_record(directory_);
   SaveListing listing = saves_.verified_files();
   self.record = std::move(reading.record);
@@ -36,7 +39,13 @@ void Disk::offer_to(Volunteer& self) const {
   self.unread_file = std::move(listing.unread);
 }
 
-void Disk::set_files_aside() { set_aside_ = saves_.labelled_files().files; }
+// On the disk's thread, since it may be for this disk that the machine was replaced.
+void Disk::set_files_aside() {
+  enqueue([this] {
+    prepare();
+    set_aside_ = saves_.labelled_files().files;
+  });
+}
 
 void Disk::offer_archive_to(Volunteer& self) const {
   if (!archive_) return;
@@ -59,7 +68,7 @@ void Disk::perform(effect::WriteFile effect) {
       failure_to_save_ = error.what();
       throw;
     }
-    if (archive_) archive_->keep(effect.file, effect.image);
+    if (archive_) watched_archive().keep(effect.file, effect.image);
     answer(input::FileWritten{effect.file});
   });
 }
@@ -70,7 +79,7 @@ void Disk::perform(effect::ReadFile effect) {
                            return in_place ? saves_.map(file) : saves_.read(file, allocator_);
                          })};
     try {
-      if (!read.image && archive_) read.image = archive_->read(file, allocator_);
+      if (!read.image && archive_) read.image = watched_archive().read(file, allocator_);
     } catch (const std::system_error& error) {
       read.complaint = error.what();
     }
@@ -93,9 +102,9 @@ void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
     first(record);
     write_record(record);
     const auto on_loss = [this](std::string reason) {
-      answer(input::DiskFailed{std::move(reason)});
+      answer(input::DiskFailed{std::move(reason), true});
     };
-    std::string shortfall = archive_ ? archive_->follow(record, saves_, on_loss) : "";
+    std::string shortfall = archive_ ? watched_archive().follow(record, saves_, on_loss) : "";
     std::erase_if(set_aside_, [&](const SaveFile& file) {
       return file.job == record.job && job_superstep(file.save) < record.job_save &&
              fs::remove(saves_.path_of(file));
@@ -145,13 +154,18 @@ void Disk::write_record(const DiskRecord& record) {
   reserve_.hold(fs::file_size(directory_ / kRecordFile) + kRecordGrowthBytes);
 }
 
+Archive& Disk::watched_archive() {
+  watch_.turn_to_archive();
+  return archive_.value();
+}
+
 void Disk::enqueue(std::function<void()> task) {
   thread_.add([this, task = std::move(task)] {
     watch_.begin();
     try {
       task();
     } catch (const std::runtime_error& error) {
-      answer(input::DiskFailed{error.what()});
+      answer(input::DiskFailed{error.what(), watch_.is_in_archive()});
     }
     watch_.end();
   });

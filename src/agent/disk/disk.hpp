@@ -41,6 +41,7 @@ class Disk {
   void note_printed(Round round);
 
   Duration standstill(Time now) { return watch_.standstill(now); }
+  bool is_in_archive() const { return watch_.is_in_archive(); }
 
   // Blocks until all effects are carried out. None may follow.
   void finish();
@@ -50,6 +51,8 @@ class Disk {
  private:
   void write_record(const DiskRecord& record);
   DiskRecord last_record(Round printed);
+  void prepare() const;
+  Archive& watched_archive();  // on the disk's thread
   void enqueue(std::function<void()> task);
   void answer(Input input);
 

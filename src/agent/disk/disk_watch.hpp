@@ -15,9 +15,13 @@ class DiskWatch {
   void begin() {
     count_progress_in(progress_);
     ++progress_;
+    is_in_archive_ = false;
     is_busy_ = true;
   }
+  void turn_to_archive() { is_in_archive_ = true; }  // for the rest of the task
   void end() { is_busy_ = false; }
+
+  bool is_in_archive() const { return is_busy_ && is_in_archive_; }
 
   // For how long a task has got no further. Ask at least once a second, from one other thread.
   Duration standstill(Time now) {
@@ -31,6 +35,7 @@ class DiskWatch {
  private:
   std::atomic<std::uint64_t> progress_ = 0;
   std::atomic<bool> is_busy_ = false;
+  std::atomic<bool> is_in_archive_ = false;
   std::uint64_t seen_ = 0;
   Time asked_;
   Duration standstill_{};

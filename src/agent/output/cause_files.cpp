@@ -104,10 +104,13 @@ void CauseFiles::perform(effect::WriteCauses effect) {
     Input answer = input::CausesWritten{};
     try {
       write_causes(directory_, self_, effect);
-      if (effect.is_for_archive && !archive_.empty()) write_causes(archive_, self_, effect);
+      if (effect.is_for_archive && !archive_.empty()) {
+        watch_.turn_to_archive();
+        write_causes(archive_, self_, effect);
+      }
     } catch (const std::runtime_error& error) {
       has_failed_ = true;
-      answer = input::DiskFailed{error.what()};
+      answer = input::DiskFailed{error.what(), watch_.is_in_archive()};
     }
     watch_.end();
     asio::post(loop_, [this, answer] { on_input_(answer); });

@@ -27,6 +27,7 @@ class CauseFiles {
 
   void perform(effect::WriteCauses effect);
   Duration standstill(Time now) { return watch_.standstill(now); }
+  bool is_in_archive() const { return watch_.is_in_archive(); }
   void finish() { thread_.finish(); }
 
  private:

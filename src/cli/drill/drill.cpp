@@ -28,7 +28,8 @@ std::vector<std::string> run_flags(const DrillOptions& options) {
 std::vector<Fault> chosen_faults(const DrillOptions& options) {
   std::vector<Fault> faults;
   for (std::size_t kind = 0; kind < kFaultNames.size(); ++kind) {
-    if (options.faults.empty() || std::ranges::count(options.faults, kFaultNames.at(kind)) > 0) {
+    if (options.faults.empty() ? kind < index(Fault::kSick)
+                               : std::ranges::count(options.faults, kFaultNames.at(kind)) > 0) {
       faults.push_back(static_cast<Fault>(kind));
     }
   }
@@ -87,6 +88,7 @@ int drill_job(const DrillOptions& options) {
   const std::filesystem::path network_faults = trials.directory() / "network-faults";
   FaultInjector fault_injector(options.seed, chosen_faults(options), gap, network_faults);
   flags.push_back(fmt::format("--resume-attempts={}", kResumeAttempts));
+  if (std::ranges::count(options.faults, "hang") > 0) flags.emplace_back("--hung-after=2");
   const Trial rough = trials.run({"rough",
                                   flags,
                                   {{kNetworkFaultsVariable, network_faults}},

@@ -24,6 +24,11 @@ const MachineStatus* find_machine(const JobStatus& job, MachineId id) {
   return found == job.machines.end() ? nullptr : &*found;
 }
 
+// The report may be older than the worker's end, and its number may be another process's.
+void signal_worker(const AgentReport& machine, const WorkerReport& worker, int signal) {
+  if (::getpgid(worker.pid) == machine.group) ::kill(worker.pid, signal);
+}
+
 std::uint64_t progress_of(const JobStatus& job) {
   std::uint64_t sum = 0;
   for (const PodStatus& pod : job.pods) sum += pod.position.ordinal();
@@ -55,6 +60,7 @@ Fault FaultInjector::next_fault() {
 void FaultInjector::act(const JobStatus& job) {
   if (!job.pods.empty() && !job.pods[0].view.seats.empty())
     printers_.insert(job.pods[0].view.seats[0].id);
+  if (sick_) return torment(job);
   if (relent_at_) {
     if (Time::clock::now() >= *relent_at_) relent(job);
     return;
@@ -78,9 +84,10 @@ void FaultInjector::strike(const JobStatus& job) {
   if (machine == nullptr) return;  // the job is ending
 
   const Fault fault = next_fault();
-  const bool is_network_fault = fault >= Fault::kCut;
-  const std::string what =
-      is_network_fault ? disturb_network(fault, view, member) : injure(fault, *machine);
+  const std::string what = fault == Fault::kPod    ? crash_pod(job, view)
+                           : fault >= Fault::kSick ? sicken(fault, machine->report)
+                           : fault >= Fault::kCut  ? disturb_network(fault, view, member)
+                                                   : injure(fault, *machine);
   terminal().say(fmt::format("superstep {}, pod {}: {}: {}", index(job.superstep), pod,
                              kFaultNames.at(index(fault)), what));
 }
@@ -91,8 +98,7 @@ std::string FaultInjector::injure(Fault fault, const MachineStatus& machine) {
   if (fault == Fault::kKill) {
     if (report.workers.empty()) return "no worker was running";
     const WorkerReport& worker = report.workers[choice % report.workers.size()];
-    // The report may be older than the worker's end, and its number may be another process's.
-    if (::getpgid(worker.pid) == report.group) ::kill(worker.pid, SIGKILL);
+    signal_worker(report, worker, SIGKILL);
     return fmt::format("the worker of rank {} dies", index(worker.rank));
   }
   ::killpg(report.group, fault == Fault::kCrash ? SIGKILL : SIGSTOP);
@@ -106,6 +112,34 @@ std::string FaultInjector::injure(Fault fault, const MachineStatus& machine) {
   std::filesystem::remove_all(machine.directory, ignored);
   return fmt::format("{} {}, and its disk is lost", report.member.name,
                      fault == Fault::kCrash ? "dies" : "falls silent for good");
+}
+
+std::string FaultInjector::sicken(Fault fault, const AgentReport& machine) {
+  sick_ = {machine.group, fault};
+  return fmt::format("the workers of {} {}", machine.member.name,
+                     fault == Fault::kSick ? "die again and again" : "hang");
+}
+
+// Once it is kept out it is switched off, so that the launcher starts a sound one.
+void FaultInjector::torment(const JobStatus& job) {
+  const auto machine = std::ranges::find(job.machines, sick_->first,
+                                         [](const MachineStatus& one) { return one.report.group; });
+  if (machine == job.machines.end()) return sick_.reset();
+  const AgentReport& report = machine->report;
+  if (!machine->present) return;
+  for (const WorkerReport& worker : report.workers)
+    signal_worker(report, worker, sick_->second == Fault::kSick ? SIGKILL : SIGSTOP);
+  if (!report.status.exclusion) return;
+  injure(Fault::kCrash, *machine);
+  sick_.reset();
+}
+
+std::string FaultInjector::crash_pod(const JobStatus& job, const PodView& pod) {
+  for (const Member& member : pod.seats) {
+    if (const MachineStatus* machine = find_machine(job, member.id))
+      injure(Fault::kCrash, *machine);
+  }
+  return "all its machines die, and their disks are lost";
 }
 
 std::string FaultInjector::disturb_network(Fault fault, const PodView& pod, const Member& machine) {

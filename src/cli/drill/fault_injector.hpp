@@ -10,8 +10,21 @@
 
 namespace polder {
 
-enum class Fault : std::uint8_t { kPause, kKill, kCrash, kFreeze, kCut, kDelay, kLoss };
-inline constexpr std::array kFaultNames{"pause", "kill", "crash", "freeze", "cut", "delay", "loss"};
+// Those from kSick on each cost seconds, so a drill plays them only if they are named.
+enum class Fault : std::uint8_t {
+  kPause,
+  kKill,
+  kCrash,
+  kFreeze,
+  kCut,
+  kDelay,
+  kLoss,
+  kSick,
+  kHang,
+  kPod
+};
+inline constexpr std::array kFaultNames{"pause", "kill", "crash", "freeze", "cut",
+                                        "delay", "loss", "sick",  "hang",   "pod"};
 
 class FaultInjector {
  public:
@@ -27,6 +40,9 @@ class FaultInjector {
   void strike(const JobStatus& job);
   std::string injure(Fault fault, const MachineStatus& machine);
   std::string disturb_network(Fault fault, const PodView& pod, const Member& machine);
+  std::string sicken(Fault fault, const AgentReport& machine);
+  void torment(const JobStatus& job);
+  std::string crash_pod(const JobStatus& job, const PodView& pod);
   void relent(const JobStatus& job);
   Fault next_fault();
   Duration between(Duration least, Duration most);
@@ -40,7 +56,8 @@ class FaultInjector {
   std::optional<Time> relent_at_;
   std::optional<MachineId> paused_;
   std::optional<MachineId> lost_;
-  std::uint64_t furthest_ = 0;  // the job's progress at the last strike
+  std::optional<std::pair<pid_t, Fault>> sick_;  // by its process group
+  std::uint64_t furthest_ = 0;                   // the job's progress at the last strike
   std::size_t strikes_ = 0;
   std::set<MachineId> printers_;  // each machine that has held the first seat, in any run
 };

@@ -141,6 +141,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
   };
   for (unsigned attempts = options.resume_attempts;; --attempts) {
+    settings.resumes_by_itself = attempts > 0;
     Ending ending = checking_output(options.directory, [&] {
                       return remote::with_late_lines(options, run);
                     }).value();

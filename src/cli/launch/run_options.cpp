@@ -58,6 +58,11 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
               "How long a cut is waited out");
   add_seconds("--dead-after", options.dead_after_seconds, Settings().dead_after,
               "Silence that counts as a crash");
+  app.add_option("--hung-after", options.hung_after_seconds,
+                 "The least wait for a worker before it is tried elsewhere. 0: never")
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->check(between(0, 1e6));
   add_seconds("--crash-every", options.crash_gap_seconds, Settings().expected_crash_gap,
               "Expected, in the whole fleet");
 
@@ -120,6 +125,7 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.option_defaults()->group("");
   app.add_option("--job-dir", options.job_directory);
   app.add_option("--hints", options.hints)->allow_extra_args(false)->delimiter(',');
+  app.add_flag("--relaunched", options.is_relaunched);
   app.add_flag("--lone", options.lone);
   app.add_flag("--crowded", options.crowded);
   app.add_option("--overload", options.overload)->check(between(1, kMaxOverload));
@@ -274,6 +280,9 @@ Settings settings_of(const RunOptions& options) {
                     .own_job = options.own_job,
                     .former_job = options.former_job,
                     .watched_pods = options.watched_pods};
+  settings.hung_after = from_seconds(options.hung_after_seconds);
+  if (options.hung_after_seconds == 0) settings.hung_after.reset();
+  settings.resumes_by_itself = options.is_relaunched;
   // Machines that share a host are as fast as each other.
   if (options.replace_slow == "off" || launches_locally(options)) settings.slow_after.reset();
   settings.lone = options.lone || settings.machines == 1;
@@ -331,6 +340,7 @@ std::vector<std::string> flags_for(const Settings& settings) {
       fmt::format("--replace-slow={}", settings.slow_after ? "on" : "off"),
       fmt::format("--cut-off-after={}", seconds(settings.cut_off)),
       fmt::format("--dead-after={}", seconds(settings.dead_after)),
+      fmt::format("--hung-after={}", seconds(settings.hung_after.value_or(Duration()))),
       fmt::format("--crash-every={}", seconds(settings.expected_crash_gap))};
   for (const auto& [level, interval] : settings.save_every) {
     flags.push_back(fmt::format("--save-every={}={}", index(level), interval));
@@ -347,6 +357,7 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (const auto job = settings.own_job) flags.push_back(fmt::format("--own-job={}", index(*job)));
   if (const auto job = settings.former_job)
     flags.push_back(fmt::format("--former-job={}", index(*job)));
+  if (settings.resumes_by_itself) flags.emplace_back("--relaunched");
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");
   if (settings.overload > 1) flags.push_back(fmt::format("--overload={}", settings.overload));

@@ -22,6 +22,7 @@ struct RunOptions {
   std::string protect = "on";
   std::vector<std::string> save_every;
   std::optional<std::uint64_t> log_budget_bytes;
+  double hung_after_seconds = seconds(Settings().hung_after.value());
   double cut_off_seconds = seconds(Settings().cut_off);
   std::optional<double> dead_after_seconds;
   double crash_gap_seconds = seconds(Settings().expected_crash_gap);
@@ -36,6 +37,7 @@ struct RunOptions {
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;
   unsigned resume_attempts = 0;
+  bool is_relaunched = false;  // this agent, by its launcher, if the job halts
   std::filesystem::path directory;
   std::filesystem::path archive;
 

@@ -41,6 +41,9 @@ Json machine_json(const MachineStatus& machine) {
   for (const WorkerReport& worker : report.workers) {
     workers.push_back({{"rank", worker.rank}, {"pid", worker.pid}});
   }
+  Json kept_out;
+  if (const std::optional<Exclusion>& exclusion = report.status.exclusion)
+    kept_out = {{"reason", exclusion->reason}, {"seconds_left", seconds(exclusion->left)}};
   return {{"id", report.member.name},
           {"pod", number_or_null(report.status.pod)},
           {"pid", report.group},
@@ -51,6 +54,7 @@ Json machine_json(const MachineStatus& machine) {
           {"address", report.member.address},
           {"root", report.status.is_root},
           {"paused", machine.paused},
+          {"kept_out", kept_out},
           {"log_bytes", report.status.log_bytes},
           {"log_memory_bytes", report.status.log_memory_bytes},
           {"log_budget_bytes", report.status.log_budget_bytes},

@@ -164,10 +164,19 @@ std::string status_text(const JobStatus& job) {
 
   if (std::ranges::any_of(job.pods, is_known)) text.append("\n").append(pod_table(job));
   std::vector<std::string> spares;
+  std::string kept_out;
   for (const MachineStatus& machine : job.machines) {
-    if (machine.live && !machine.report.status.pod) spares.push_back(machine.report.member.name);
+    const AgentReport& report = machine.report;
+    if (!machine.live || report.status.pod) continue;
+    if (const std::optional<Exclusion>& exclusion = report.status.exclusion) {
+      kept_out += fmt::format("{} is kept out for {} more: {}\n", report.member.name,
+                              format_duration(exclusion->left), exclusion->reason);
+    } else {
+      spares.push_back(report.member.name);
+    }
   }
   if (!spares.empty()) text += fmt::format("\n{}\n", list("spare", spares));
+  if (!kept_out.empty()) text += '\n' + kept_out;
   return text;
 }
 

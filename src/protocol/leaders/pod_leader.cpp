@@ -50,7 +50,7 @@ void PodLeader::think(bool sees_a_fault) {
     summary.standing = {.base = orders_.base, .condition = {.files_whole = false}};
     return pod_summaries_.publish(std::move(summary));
   }
-  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.settings.cut_off) {
+  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.patience()) {
     halt("is down to one machine, and no spare came");
   }
   if (!orders_.start) choose_start();
@@ -235,9 +235,9 @@ void PodLeader::follow_recovery(bool sees_a_fault) {
 }
 
 void PodLeader::summarize() {
-  // On one domain it can hold no part of a new job save.
-  const Condition condition =
-      is_running() ? member_reports_.condition() : Condition{.files_whole = false};
+  // On one domain it can hold no part of a new job save, but the voters must go on following.
+  Condition condition = member_reports_.condition();
+  if (!is_running()) condition = {.voters = condition.voters, .files_whole = false};
   Summary summary{.pod = pod_,
                   .standing = {.base = orders_.base,
                                .lines = arbiter_.votes(),

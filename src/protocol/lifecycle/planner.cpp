@@ -231,7 +231,8 @@ std::vector<std::string> choose_elders(const std::vector<Volunteer>& volunteers)
 // Agents that a halt has sent here come together. A user may start one after another.
 Duration wait_for_the_missing(const Settings& settings, const std::vector<Volunteer>& volunteers) {
   const auto has_run = [](const Volunteer& agent) { return agent.own_run.has_value(); };
-  return std::ranges::any_of(volunteers, has_run) ? kStragglers : settings.cut_off;
+  return settings.resumes_by_itself || std::ranges::any_of(volunteers, has_run) ? kStragglers
+                                                                                : settings.cut_off;
 }
 
 std::optional<Ending> refuse_overfull(const Settings& settings, const Plan& plan,
@@ -255,6 +256,24 @@ std::optional<Ending> refuse_overfull(const Settings& settings, const Plan& plan
                       fmt::format("{} lacks the memory for {} seats", machine.member.name, seats));
   }
   return std::nullopt;
+}
+
+// Machines that are kept out get seats only if the rest would not do.
+void seat_the_well(const Settings& settings, const std::vector<Volunteer>& volunteers,
+                   std::size_t fewest, Plan& plan) {
+  const auto is_well = [](const Volunteer& machine) {
+    return !machine.exclusion || machine.exclusion->left == 0s;
+  };
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(volunteers, is_well));
+  if (count >= fewest && count < volunteers.size()) {
+    std::vector<Volunteer> well;
+    std::ranges::copy_if(volunteers, std::back_inserter(well), is_well);
+    plan.views = seat_machines(settings, well, plan.job);
+    if (std::ranges::none_of(plan.views, has_one_domain) &&
+        !refuse_overfull(settings, plan, volunteers))
+      return;
+  }
+  plan.views = seat_machines(settings, volunteers, plan.job);
 }
 
 std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
@@ -285,7 +304,7 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
   if (obstacle) return *obstacle;
   if (patient && volunteers.size() < settings.machines) return KeepWaiting{};
 
-  plan.views = seat_machines(settings, volunteers, plan.job);
+  seat_the_well(settings, volunteers, fewest, plan);
   if (auto overfull = refuse_overfull(settings, plan, volunteers)) return *overfull;
   plan.elders = choose_elders(volunteers);
   name_voters(settings, plan);

@@ -47,8 +47,9 @@ void Departure::ask_to_drain() {
 
 // One that is not draining comes back as a spare, with its disk. A pod that has evicted it, or that
 // stands still, needs that spare more than its files.
-bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) const {
-  if (context_.draining_since) return orders.released && !is_needed(context_);
+bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) {
+  was_released_ = was_released_ || orders.released;
+  if (context_.draining_since) return was_released_ && !is_needed(context_);
   const bool is_missed = view.leaving != context_.self || is_stranded(context_, view);
   return is_missed ? orders.dismissed : orders.released;
 }

@@ -29,7 +29,7 @@ class Departure {
   void ask_to_drain();
 
   // Of a former member of that view, by the orders of its leader.
-  bool may_leave(const PodView& view, const Orders::Standing& orders) const;
+  bool may_leave(const PodView& view, const Orders::Standing& orders);
   // Of a machine that is in no view, and whose questions have gone unanswered for that long.
   bool may_leave(Duration silence) const;
   bool awaits_a_plan() const;  // once it has been asked to drain
@@ -44,6 +44,7 @@ class Departure {
 
   Context& context_;
   const std::vector<SaveFile>& files_;  // that it brought into this run
+  bool was_released_ = false;           // in any view. From then on, it stays only for its vote
 };
 
 // The leader's side, for one view.

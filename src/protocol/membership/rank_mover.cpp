@@ -75,7 +75,9 @@ std::optional<Change> RankMover::faster_seating() {
   if (!straggler) return std::nullopt;
   view_changer_.scout(10 * kHeartbeat);
   if (!stragglers_.is_due(*cost)) return std::nullopt;
-  const Change change{.drained = straggler, .swap = stragglers_.swap(*cost)};
+  const Change change{.drained = straggler,
+                      .swap = stragglers_.swap(*cost),
+                      .wants_faster = stragglers_.is_for_its_processor()};
   return view_changer_.would_leave_it_whole(change) ? std::optional(change) : std::nullopt;
 }
 

@@ -22,6 +22,7 @@ class RankMover {
   // Finds spares, has the pod save and wait, and then proposes the view. Call it on every turn.
   // A new root would print again whatever is still on its way, so a move waits for that.
   void think(const Save& base, bool has_printed_all);
+  void note(MachineId from, const Report& report) { stragglers_.note(from, report); }
 
  private:
   std::optional<Change> needed_move();

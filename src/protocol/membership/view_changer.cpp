@@ -32,11 +32,12 @@ constexpr Duration kFollowUp = 5 * kHeartbeat;
 constexpr Duration kLongestWaitToSwap = 3s;
 
 // How long a spare must have been free for a pod with these machines to take it.
-Duration deference(const Member& spare, const std::vector<Member>& staying) {
+Duration deference(const Spare& spare, const std::vector<Member>& staying) {
   const std::size_t domains = count_domains(staying);
-  const bool adds_domain = std::ranges::count(staying, spare.domain, &Member::domain) == 0;
+  const bool adds_domain = std::ranges::count(staying, spare.member.domain, &Member::domain) == 0;
   // A pod on one domain stands still. Its seats are kept open for a spare that gets it going.
   if (domains < 2) return adds_domain ? Duration::zero() : Duration::max();
+  if (spare.is_kept_out) return Duration::max();
   return adds_domain && domains < kDomains ? kDeference : 2 * kDeference;
 }
 
@@ -48,7 +49,7 @@ std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<M
     return std::ranges::count(staying, spare.member.domain, &Member::domain) > 0;
   };
   for (auto spare = spares.begin(); spare != spares.end(); ++spare) {
-    if (spare->free + head_start < deference(spare->member, staying)) continue;
+    if (spare->free + head_start < deference(*spare, staying)) continue;
     if (chosen == spares.end() || (shared(*chosen) && !shared(*spare))) chosen = spare;
   }
   if (chosen == spares.end()) return std::nullopt;
@@ -109,13 +110,17 @@ void ViewChanger::receive(const input::StoreListed& listing) {
   if (listing.prefix != prefix_) return;
   store_answered_ = context_.now;
   std::vector<Member> spares;
+  std::vector<Member> silent;
   for (const StoreEntry& entry : listing.entries) {
     auto spare = decode<Member>(entry.value);
     const Post& post = context_.post;
     const bool dead =
         post.is_gone(spare.id) || post.unanswered(spare.id) > 3 * roll_call(context_.settings);
-    if (!dead && !context_.roster->pod_of(spare.id)) spares.push_back(std::move(spare));
+    if (!context_.roster->pod_of(spare.id)) (dead ? silent : spares).push_back(std::move(spare));
   }
+  // The link to a host that has just come back may still have been that to its last life.
+  if (!silent.empty() && recalling_.allows(context_.now, kRelisting / 2))
+    context_.post.ask(silent[recalled_++ % silent.size()], Pulse{});
   if (spares.size() < kCandidates && prefix_ != keys::kSpares) {
     prefix_.pop_back();
     return listing_.release();
@@ -146,7 +151,8 @@ std::vector<Spare> ViewChanger::live_spares() const {
   std::vector<Spare> live;
   for (const Member& spare : candidates_.value_or(std::vector<Member>{})) {
     if (context_.post.heard_within(spare.id, kRollCall) && !context_.roster->pod_of(spare.id)) {
-      live.push_back({spare, context_.now - first_listed_.at(spare.id)});
+      live.push_back(
+          {spare, context_.now - first_listed_.at(spare.id), context_.post.is_kept_out(spare.id)});
     }
   }
   return live;
@@ -162,11 +168,14 @@ std::vector<Spare> ViewChanger::spares_for(const Change& change) const {
   const auto probe_time_of = [&](const Spare& spare) {
     return context_.post.probe_time_of(spare.member.id);
   };
+  if (change.drained) std::erase_if(spares, std::mem_fn(&Spare::is_kept_out));
   if (change.swap) {
     if (!does_the_store_answer()) return {};
     std::erase_if(spares, [&](const Spare& spare) {
       return spare.free < context_.settings.slow_after ||
-             !is_much_slower(context_.post.probe_time_of(change.drained->id), probe_time_of(spare));
+             (change.wants_faster &&
+              !is_much_slower(context_.post.probe_time_of(change.drained->id),
+                              probe_time_of(spare)));
     });
   }
   std::vector<ProbeTime> probe_times;

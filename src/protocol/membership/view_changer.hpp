@@ -13,13 +13,15 @@ struct Change {
   std::vector<Member> evicted;
   std::optional<Member> drained;
   std::optional<Casualty> casualty;
-  std::string fault;         // empty if the change is planned
-  std::optional<Swap> swap;  // if `drained` goes only for its slowness
+  std::string fault;          // empty if the change is planned
+  std::optional<Swap> swap;   // if `drained` goes only for its slowness
+  bool wants_faster = false;  // and that is of its processor
 };
 
 struct Spare {
   Member member;
   Duration free{};  // for how long no other pod has taken it
+  bool is_kept_out = false;
 };
 
 // Spares fill the seats that are empty or doubled up. Survivors take what is left. The neediest pod
@@ -36,6 +38,7 @@ class ViewChanger {
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
   void receive(const input::StoreListed& listing);
+  bool is_search_settled() const;
   void note_answer() { listing_.release(); }  // to a proposal, whose spare may have been taken
   // Has spares fetch what they would start from. Call it on every turn.
   void prepare_to_replace(std::vector<Member> suspects, const Save& base);
@@ -63,7 +66,6 @@ class ViewChanger {
   std::vector<Spare> live_spares() const;
   std::vector<Spare> spares_for(const Change& change) const;
   PodView draft(const Change& change) const;
-  bool is_search_settled() const;
 
   Context& context_;
   Pod pod_;
@@ -78,6 +80,8 @@ class ViewChanger {
   ConditionTimer proposing_;
   Throttle listing_;
   Throttle calling_;
+  Throttle recalling_;  // spares that seem dead, one at a time
+  std::size_t recalled_ = 0;
   Throttle warning_;
   Throttle trying_;
   Throttle following_up_;

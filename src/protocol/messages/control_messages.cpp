@@ -26,6 +26,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   has_kept_lines = has_kept_lines || other.has_kept_lines;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
+  longest_step = std::max(longest_step, other.longest_step);
   is_origin_placed = is_origin_placed || other.is_origin_placed;
   undrained = std::max(undrained, other.undrained);
 }

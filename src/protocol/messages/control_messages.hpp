@@ -42,6 +42,7 @@ struct JobDecisions {
   NamedEntry shown_causes;    // the mark of that log, once this run has synced one
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
+  Duration longest_step{};  // for which a seat has computed between two rounds, rounded up
 
   bool is_origin_placed = false;  // the seated machines need no spare's files of it
   std::optional<Pod> undrained;   // the job is stopping because this pod cannot grant a drain
@@ -66,9 +67,9 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                needs_causes, last_line, printed_bytes, has_kept_lines, followed, heirs,
-                shown_causes)
+                recorded, voters, observes, shared, seat_memory_bytes, longest_step,
+                is_origin_placed, undrained, needs_causes, last_line, printed_bytes, has_kept_lines,
+                followed, heirs, shown_causes)
 };
 
 // The slowest and the fastest of some workers.
@@ -154,9 +155,13 @@ struct Report {
   std::vector<Round> logged;  // by level, the last round that it has ever sent
   Burden burden;
   JobDecisions decisions;
-  bool waits = false;  // for a round above the pod
+  bool waits = false;             // for a round above the pod
+  bool has_an_idle_seat = false;  // as in HangWatch
   Duration draining_for{};
-  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, draining_for)
+  Duration paused_for{};         // in all its life
+  std::optional<Duration> echo;  // `sent_at` of its last orders, plus the time since they came
+  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, has_an_idle_seat,
+                paused_for, echo, draining_for)
 };
 
 // One pod as the other pods see it.
@@ -267,7 +272,9 @@ struct Orders {
   JobDecisions decisions;
   std::vector<Summary> summaries;   // now and then, for people who ask this machine
   std::optional<Position> slowest;  // of the pod's workers, for the same people
-  POLDER_FIELDS(standing, limits, decisions, summaries, slowest)
+  Duration sent_at{};               // by the leader's clock
+  bool has_an_idle_seat = false;    // the pod
+  POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat)
 };
 
 // A view that the store has committed, passed on in case the receiver's watch is behind.

@@ -64,8 +64,9 @@ struct Letter {
   std::uint64_t last_standing = 0;  // the sequence of its last report, orders or bulletin to `to`
   bool has_inflow = false;          // large frames from `to` are reaching it
   bool observes = false;            // as in Post
+  bool is_kept_out = false;         // the sender, for a sickness
   POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time, last_standing,
-                has_inflow, observes)
+                has_inflow, is_kept_out, observes)
 };
 
 Frame seal(const Letter& letter);

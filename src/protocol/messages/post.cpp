@@ -40,6 +40,7 @@ void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants
     letter.last_standing = known->second.standing_sent;
   letter.has_inflow = waits_.has_inflow(to.address);
   letter.observes = observes_;
+  letter.is_kept_out = now_ < kept_out_until_;
   Frame frame = seal(letter);
   if (to.via && lane == Lane::kStep) {
     return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
@@ -110,6 +111,7 @@ bool Post::accept(const Letter& letter) {
   if (!letter.from.via || !sender.was_asked_directly) sender.first_asked.reset();
   sender.gone = false;
   sender.probe_time = letter.probe_time;
+  sender.is_kept_out = letter.is_kept_out;
   note_progress(sender, letter);
   return true;
 }
@@ -161,6 +163,11 @@ ProbeTime Post::probe_time_of(MachineId id) const {
   if (id == self_.id) return probe_time_;
   const auto found = peers_.find(id);
   return found == peers_.end() ? ProbeTime::zero() : found->second.probe_time;
+}
+
+bool Post::is_kept_out(MachineId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.is_kept_out;
 }
 
 bool Post::owes_answer(MachineId id) const {

@@ -39,6 +39,8 @@ class Post {
   void follow_up(const std::function<bool(MachineId)>& matters);
 
   void set_postmark(Postmark postmark) { postmark_ = postmark; }
+  void keep_out_until(Time time) { kept_out_until_ = time; }
+  Duration exclusion_left() const { return std::max(kept_out_until_, now_) - now_; }
   void set_probe_time(ProbeTime probe_time) { probe_time_ = probe_time; }
 
   // Whether anything here may rest on an observed value. Every letter says so, and so this is known
@@ -63,6 +65,7 @@ class Post {
   Time last_heard_anybody() const { return last_heard_anybody_; }
   bool is_gone(MachineId id) const;             // for certain, and its memory with it
   ProbeTime probe_time_of(MachineId id) const;  // as of its last letter
+  bool is_kept_out(MachineId id) const;         // likewise
 
   bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
   Duration silence(MachineId id) const;  // since it began to owe one, until that question lapses
@@ -88,6 +91,7 @@ class Post {
     std::uint64_t standing_heard = 0;
     std::uint64_t standing_missed = 0;
     ProbeTime probe_time{};
+    bool is_kept_out = false;
     bool gone = false;
   };
 
@@ -107,6 +111,7 @@ class Post {
   std::deque<Letter> own_;
   std::unordered_map<MachineId, Peer> peers_;
   Time last_heard_anybody_ = now_;
+  Time kept_out_until_ = now_;
 };
 
 }  // namespace polder

@@ -122,6 +122,13 @@ struct ArchiveOffer {
   POLDER_FIELDS(folder, record, files, is_in_use)
 };
 
+// Of a machine that has lately been sick.
+struct Exclusion {
+  std::string reason;
+  Duration left{};  // for so long it gets a seat only where the job would otherwise stand still
+  POLDER_FIELDS(reason, left)
+};
+
 // How an agent offers itself to a run.
 struct Volunteer {
   Member member;
@@ -145,17 +152,26 @@ struct Volunteer {
   std::vector<CauseLog> causes;  // on its disk, and in the archive. Only their outlines travel
   bool is_unchartered = false;   // it has founded the store without most of the --join hosts
   std::optional<std::uint64_t> memory_bytes;  // that it has free for seats
-  POLDER_FIELDS(is_unchartered, memory_bytes, causes, member, founder, standby, fingerprint, record,
-                files, archived, lost_record, unread_file, machines, start_over, resume_from,
-                own_job, former_job, callers, outdated, own_run)
+  std::optional<Exclusion> exclusion;
+  POLDER_FIELDS(exclusion, is_unchartered, memory_bytes, causes, member, founder, standby,
+                fingerprint, record, files, archived, lost_record, unread_file, machines,
+                start_over, resume_from, own_job, former_job, callers, outdated, own_run)
 };
 
-// A worker that ended before its time.
+enum class Symptom : std::uint8_t {
+  kDeath,  // a worker has ended by itself before its time
+  kKill,   // or by a signal from outside
+  kHang,
+  kBadDisk,
+};
+
+// The last symptom that a pod has had, and who else has had it at the same place of the program.
 struct Casualty {
-  std::uint64_t ordinal = 0;                 // of its position
-  std::uint32_t times = 0;                   // that one has died by itself at that position
-  std::map<MachineId, std::uint32_t> kills;  // from outside, at that position
-  POLDER_FIELDS(ordinal, times, kills)
+  Symptom symptom{};
+  std::uint64_t place = 0;
+  std::map<std::string, std::uint32_t> times;  // by address, which outlasts a machine's id
+  std::set<std::string> witnesses;             // of those, the ones that speak against the job
+  POLDER_FIELDS(symptom, place, times, witnesses)
 };
 
 // A slow machine that gave its seats to a spare.

@@ -25,6 +25,7 @@ class Causes {
 
   // The worker is told once all that it has seen is on disk.
   void take(Rank rank, const from_worker::AwaitCauses& await);
+  bool holds_up(Rank rank) const { return waiting_.contains(rank); }
 
   // Only on the root.
   bool allows_lines(Round round) { return gatherer_.value().allows_lines(round); }

@@ -81,7 +81,7 @@ Duration LogArbiter::patience() const {
   const auto may_wake = [&](const Member& former) {
     return !context_.post.is_gone(former.id) && !testimonies_.contains(former.id);
   };
-  return std::ranges::any_of(former_members(view_), may_wake) ? context_.settings.cut_off * 3 / 4
+  return std::ranges::any_of(former_members(view_), may_wake) ? context_.patience() * 3 / 4
                                                               : Duration();
 }
 

@@ -47,12 +47,20 @@ bool ReadServer::demand(const Query& query) {
       context_.emit(
           effect::TellWorker{lookup.owner, to_worker::Demand{lookup.round, lookup.space}});
     }
+    last_demands_[lookup.owner] = {lookup.round, context_.now};
     waits = true;
   }
   return waits;
 }
 
+bool ReadServer::awaits(Rank owner, Round round) const {
+  const auto last = last_demands_.find(owner);
+  return last != last_demands_.end() && last->second.first < round &&
+         context_.now - last->second.second < 5 * kDemandLapses;
+}
+
 void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
+  last_demands_.erase(owner);
   publication_store_.add(owner, std::move(reveal));
   const auto ready = std::ranges::stable_partition(demanding_, [&](const Waiting& one) {
     return std::ranges::any_of(one.query.lookups, std::bind_front(&ReadServer::awaits_owner, this));

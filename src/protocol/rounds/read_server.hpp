@@ -22,6 +22,8 @@ class ReadServer {
   void receive(const Contact& asker, Query query);
   void receive(Rank owner, from_worker::Reveal reveal);
   void work();  // call it in every turn
+  // Whether readers keep asking that worker in vain for a round before this one.
+  bool awaits(Rank owner, Round round) const;
 
  private:
   struct Waiting {
@@ -42,6 +44,7 @@ class ReadServer {
   std::function<bool(Rank)> is_running_;
   std::deque<Waiting> waiting_;
   std::vector<Waiting> demanding_;
+  std::map<Rank, std::pair<Round, Time>> last_demands_;
   ReadSize answered_;  // in this turn
   Time turn_;
 };

@@ -16,6 +16,7 @@ class Reads {
   void chase();
   void forget_all();
   bool is_idle() const { return pending_.empty(); }
+  bool holds_up(Rank reader) const { return pending_.contains(reader); }
 
  private:
   // Where the answer to a lookup belongs.

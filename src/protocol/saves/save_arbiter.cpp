@@ -85,8 +85,8 @@ bool SaveArbiter::choose_start() {
   const auto may_wake = [&](const Member& member) {
     return !context_.post.is_gone(member.id) && !reports_.reports().contains(member.id);
   };
-  // What is left of the cut-off time is for the news of a halt.
-  if (choosing_.held(context_.now, true) < context_.settings.cut_off * 3 / 4 &&
+  // What is left of that time is for the news of a halt.
+  if (choosing_.held(context_.now, true) < context_.patience() * 3 / 4 &&
       (!start || may_lack_a_save(*start)) &&
       std::ranges::any_of(former_members(view()), may_wake)) {
     return false;

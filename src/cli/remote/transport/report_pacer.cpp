@@ -11,7 +11,7 @@ auto standing_of(const AgentReport& report) {
   std::vector<pid_t> workers;
   for (const WorkerReport& worker : report.workers) workers.push_back(worker.pid);
   return std::tuple(report.member, report.holdup, report.keeper, status.started, status.run,
-                    status.pod, workers);
+                    status.pod, status.exclusion.has_value(), workers);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+# One rule for a sick machine
+
+## The problem
+
+0.3.0 survived a machine that died, but not one that lived and could not work. Measured there on 6 to 29 machines:
+
+| fault | 0.3.0 |
+|---|---|
+| one machine's workers get SIGBUS | status 1 within seconds, with two spares idle |
+| they are killed for memory | five rollbacks, a halt, and a resume that seats the same machine |
+| one worker hangs | all wait for ever |
+| one disk gives errors; hangs | all pods halt, for 6 s; 94 s |
+| one machine stalls for half of each second; has a link of 1 Mbit/s | half; a quarter of the pace, unnoticed |
+
+Each had its own mechanism or none, and only a slow processor ever moved a seat.
+
+## The rule
+
+A machine judges itself (`src/protocol/membership/triage.hpp`). It proposes a view in which it is the leaving member, hands out its copies as in a drain, and returns as a spare that is kept out
+(`quarantine.hpp`). The view carries the symptom and its place. The same symptom at the same place on a second machine is the job's.
+
+| choice | options | why |
+|---|---|---|
+| who remembers | a list in the store; the root; **the agent** | A list is one more key that 4,096 machines watch, and dies with the store at each resume. The agent outlives both. It forgets if it is restarted, which is what a repair should do |
+| how it stays out | sleep outside the run; make no offer; **a bit in its letters** | A sleeper misses the job's end, and its vote and files are missed in a resume. With no offer, a pod on one machine would halt beside it. That matters on an overloaded host, where sound machines are evicted again and again |
+| how the seat moves | a planned drain; an eviction; **as the leaving member, at once** | A drain first saves, which dead workers cannot do. An evicted machine is let go before its files are replaced |
+| a place | a position's ordinal, as before; **the rounds sent** | A save moves the ordinal, and the second try need not save where the first did |
+
+**A relapse is no witness.** Over 30 hours, machines that stay sick gather among the spares. One would then replace another, both would die at the pod's start, and the job would fail. So only a machine with a clean
+record speaks against the program. Two machines that fall sick for the first time at one place still fail the job, and it keeps its save.
+
+**After one failed write, no later one counts.** The protocol takes answers to writes in order, and used to halt at the first failure. Now the machine lives on for a moment, and a later success could have passed for the earlier write.
+
+A bug in the program now costs one more rollback before the job fails.
+
+## Hangs
+
+The limit is 120 s, ten times what the peers took, and ten times the run's longest stretch. The last makes a false alarm rare: it can recur only for a superstep that is ten times as long again.
+
+The first version called a seat busy if it had no round outstanding, and awaited if some worker of its pod was further on. It failed 8 of 500 schedules that favoured sick machines, in two ways:
+
+- A worker may hang after `arrive`. Its round is outstanding, and its peers are not ahead, since they wait to read from it. So a read that its owner leaves unanswered also makes it busy,
+  and the leader tells whether any seat of the pod is idle.
+- A worker that waits for observed values to reach the disks looks busy, and that wait lasts as long as a hang in *another* pod. A sound machine was moved. Such waits now count as waits.
+
+Then 1,000 of 1,000 passed. Not built: judging by CPU time, which takes a spinning worker for sound and one that waits for a file server for hung.
+
+## Stalls and links
+
+Pings between neighbours would find a slow link on any machine, but add messages to every calm job. Instead reports carry the time that the agent has lost to pauses, and echo the time of the last orders.
+The price is that a leader's own slow link looks like a slow network, and is not noticed.
+
+## The simulator
+
+A fifth of the schedules have a sick host, which stays sick until the next fault, so that it can be seated again. Each ailment comes at most once in a run: 5 of the first 500 schedules had two bad disks in one pod
+with no job save between, and halted as the rule says.

@@ -1,0 +1,72 @@
+#include "protocol/membership/hang_watch.hpp"
+
+#include <bit>
+
+namespace polder {
+namespace {
+
+constexpr Duration kLookGap = 3 * kHeartbeat;
+constexpr int kFarLonger = 10;
+
+}  // namespace
+
+void HangWatch::think(bool has_the_pod_an_idle_seat) {
+  const Settings& settings = context_.settings;
+  if (!settings.hung_after || !settings.protect || !looking_.allows(context_.now, kLookGap)) return;
+  has_an_idle_seat_ = false;
+  for (const auto& [seat, workers] : sources_.seats) {
+    if (!workers.is_started()) continue;
+    const std::optional<Rank> busy = find_busy_worker(seat, workers);
+    has_an_idle_seat_ = has_an_idle_seat_ || !busy;
+    const Stretch fresh{workers.spread().slowest.ordinal(), context_.now};
+    Stretch& stretch = stretches_.try_emplace(seat, fresh).first->second;
+    if (!busy || stretch.ordinal != fresh.ordinal) {
+      note_length(context_.now - std::exchange(stretch, fresh).began);
+      continue;
+    }
+    const Position& position = workers.position_of(*busy);
+    const Duration awaited =
+        stretch.awaited.held(context_.now, has_the_pod_an_idle_seat || is_anybody_beyond(position));
+    const Duration peers_took = context_.now - stretch.began - awaited;
+    const Duration usual = std::max(peers_took, context_.decisions.longest_step);
+    if (awaited > std::max(*settings.hung_after, kFarLonger * usual))
+      triage_.note_hang(*busy, position, awaited);
+  }
+}
+
+// One that has arrived at a round may compute on, but must answer reads once it waits.
+std::optional<Rank> HangWatch::find_busy_worker(Seat seat, const SeatWorkers& workers) const {
+  if (workers.condition().done) return std::nullopt;
+  bool is_in_a_round = false;
+  for (const Level level : context_.settings.shape.levels())
+    is_in_a_round = is_in_a_round || workers.exchange(level).outstanding();
+  const std::uint64_t slowest = workers.spread().slowest.ordinal();
+  for (const Rank rank : context_.seating.ranks(seat)) {
+    if (sources_.reads.holds_up(rank) || sources_.causes.holds_up(rank)) continue;
+    const Position& position = workers.position_of(rank);
+    if ((!is_in_a_round && position.ordinal() == slowest) ||
+        sources_.read_server.awaits(rank, position.levels.back().sent))
+      return rank;
+  }
+  return std::nullopt;
+}
+
+// Other pods often wait for one that has more to do. They count only for want of nearer peers.
+bool HangWatch::is_anybody_beyond(const Position& position) const {
+  if (context_.settings.shape.sizes.back() > 1)
+    return sources_.pods.own().spread.fastest.ordinal() > position.ordinal();
+  return std::ranges::any_of(sources_.pods.summaries(), [&](const Summary& pod) {
+    const Position& fastest = pod.spread.fastest;
+    return !fastest.levels.empty() && fastest[kJobLevel].sent > position[kJobLevel].sent;
+  });
+}
+
+// In steps so coarse that a change is worth telling the whole job.
+void HangWatch::note_length(Duration stretch) {
+  if (stretch < 1s) return;
+  const auto whole_seconds = static_cast<std::uint32_t>(stretch / 1s);
+  Duration& longest = context_.decisions.longest_step;
+  longest = std::max<Duration>(longest, 1s * std::bit_ceil(whole_seconds));
+}
+
+}  // namespace polder

@@ -1,0 +1,53 @@
+// Finds a worker of this machine that keeps others waiting for far longer than they took, and than
+// any superstep of the run has taken. It may only be computing: Triage allows for that.
+#pragma once
+
+#include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/membership/triage.hpp"
+#include "protocol/observations/causes.hpp"
+#include "protocol/rounds/read_server.hpp"
+#include "protocol/rounds/reads.hpp"
+
+namespace polder {
+
+class HangWatch {
+ public:
+  // All that a worker may be waiting for, or be awaited by.
+  struct Sources {
+    const std::map<Seat, SeatWorkers>& seats;
+    const Reads& reads;
+    const ReadServer& read_server;
+    const Causes& causes;
+    const PodSummaries& pods;
+  };
+
+  HangWatch(Context& context, Triage& triage, Sources sources)
+      : context_(context), triage_(triage), sources_(sources) {}
+
+  void enter_view() { stretches_.clear(); }
+  void think(bool has_the_pod_an_idle_seat);
+
+  // One whose workers are done, or all wait for something.
+  bool has_an_idle_seat() const { return has_an_idle_seat_; }
+
+ private:
+  // For which a seat has computed without a break.
+  struct Stretch {
+    std::uint64_t ordinal = 0;
+    Time began;
+    ConditionTimer awaited;
+  };
+
+  std::optional<Rank> find_busy_worker(Seat seat, const SeatWorkers& workers) const;
+  bool is_anybody_beyond(const Position& position) const;
+  void note_length(Duration stretch);
+
+  Context& context_;
+  Triage& triage_;
+  Sources sources_;
+  std::map<Seat, Stretch> stretches_;
+  bool has_an_idle_seat_ = false;
+  Throttle looking_;
+};
+
+}  // namespace polder

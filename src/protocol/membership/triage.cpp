@@ -1,0 +1,126 @@
+#include "protocol/membership/triage.hpp"
+
+#include <fmt/core.h>
+
+#include "protocol/membership/quarantine.hpp"
+
+namespace polder {
+namespace {
+
+constexpr Duration kLongestSearch = 3s;
+
+// So many in a short time condemn a machine. A user may well kill a worker once or twice.
+std::size_t strikes_for(Symptom death) { return death == Symptom::kDeath ? 2 : 3; }
+
+// How often one place is tried on a machine that the pod cannot do without.
+std::uint32_t most_tries(Symptom symptom) {
+  return symptom == Symptom::kBadDisk ? 1 : symptom == Symptom::kKill ? 5 : 2;
+}
+
+// An agent hears of a worker's position only at its rounds.
+std::string describe(Rank rank, const Position& last_round, std::string_view fate) {
+  const std::string in_pod =
+      last_round.levels.size() == 1
+          ? ""
+          : fmt::format(" and {} of its pod", index(last_round.levels.back().superstep));
+  return fmt::format("rank {}, in or just after superstep {} of the job{}, {}", index(rank),
+                     index(last_round[kJobLevel].superstep), in_pod, fate);
+}
+
+// Unlike a position's ordinal, this is the same whether or not a save has followed the last round.
+std::uint64_t place_of(const Position& position) {
+  std::uint64_t rounds = 0;
+  for (const Progress& level : position.levels) rounds += index(level.sent);
+  return rounds;
+}
+
+}  // namespace
+
+void Triage::enter_view() {
+  finding_.reset();
+  searching_ = {};
+  const PodView& view = context_.roster->view(pod_);
+  if (includes(view.seats, context_.self.id)) context_.sickness.clear();
+  if (view.leaving == context_.self && !view.swap.reason.empty())
+    context_.sickness = view.swap.reason;
+}
+
+void Triage::note_death(const input::WorkerEnded& ended, const Position& position) {
+  if (finding_) return;
+  // A host that shuts down signals every process, and a program may catch that and exit.
+  const Symptom symptom =
+      ended.killed || context_.draining_since ? Symptom::kKill : Symptom::kDeath;
+  const std::string what =
+      describe(ended.rank, position,
+               ended.success ? "left early: it exited before the job's last boundary" : ended.how);
+  if (symptom == Symptom::kDeath && (ended.success || !context_.settings.protect))
+    return context_.conclude(Outcome::kFailed, what);
+  if (!context_.settings.protect)
+    return context_.conclude(Outcome::kHalted, what + ", and protection is off");
+
+  std::vector<Time>& deaths = deaths_[symptom];
+  const bool condemns = strike(deaths, context_.now) >= strikes_for(symptom) || context_.was_sick;
+  finding_ = {symptom, place_of(position), what, condemns};
+}
+
+// At its second try, a superstep may take as long as it likes.
+void Triage::note_hang(Rank rank, const Position& position, Duration length) {
+  const std::uint64_t place = place_of(position);
+  if (finding_ || !casualty_so_far(Symptom::kHang, place).times.empty()) return;
+  const std::string fate = fmt::format("kept the others waiting for {:.0f} s", seconds(length));
+  finding_ = {Symptom::kHang, place, describe(rank, position, fate)};
+}
+
+Casualty Triage::casualty_so_far(Symptom symptom, std::uint64_t place) const {
+  const std::optional<Casualty>& last = context_.roster->view(pod_).casualty;
+  return last && last->symptom == symptom && last->place == place ? *last
+                                                                  : Casualty{symptom, place};
+}
+
+std::optional<Change> Triage::judge(ViewChanger& view_changer) {
+  if (!finding_)
+    finding_ = {Symptom::kBadDisk, index(context_.decisions.job_save), context_.disk_failure};
+  const auto& [symptom, place, what, condemns] = *finding_;
+  Casualty casualty = casualty_so_far(symptom, place);
+  const std::uint32_t times = ++casualty.times[context_.self.address];
+  // A relapse says nothing of the job, and neither does a stray kill.
+  if (!context_.was_sick && (condemns || symptom == Symptom::kDeath))
+    casualty.witnesses.insert(context_.self.address);
+  const bool is_the_jobs = casualty.witnesses.size() > 1;
+  const std::optional<bool> moves = condemns && !is_the_jobs ? can_be_spared(view_changer) : false;
+  if (!moves) return std::nullopt;
+  if (*moves) {
+    context_.sickness = what;
+    return Change{.drained = context_.self,
+                  .casualty = std::move(casualty),
+                  .fault = fmt::format("{} is sick: {}", context_.self.name, what)};
+  }
+  if (!is_the_jobs && times < most_tries(symptom))
+    return Change{.casualty = std::move(casualty), .fault = what};
+  give_up();
+  return std::nullopt;
+}
+
+std::optional<bool> Triage::can_be_spared(ViewChanger& view_changer) {
+  if (context_.settings.lone || !context_.settings.protect ||
+      has_one_domain(context_.roster->view(pod_)))
+    return false;
+  if (view_changer.domains_after({.drained = context_.self}) >= context_.copies_needed())
+    return true;
+  view_changer.scout(kHeartbeat);
+  const bool is_over =
+      view_changer.is_search_settled() || searching_.held(context_.now, true) > kLongestSearch;
+  return is_over ? std::optional(false) : std::nullopt;
+}
+
+void Triage::give_up() {
+  const auto& [symptom, place, what, condemns] = finding_.value();
+  if (symptom == Symptom::kDeath) return context_.conclude(Outcome::kFailed, what);
+  context_.sickness = what;
+  if (symptom != Symptom::kKill) return context_.conclude(Outcome::kHalted, what);
+  std::uint32_t kills = 1;
+  for (const auto& [address, times] : casualty_so_far(symptom, place).times) kills += times;
+  context_.conclude(Outcome::kHalted, fmt::format("{}. That is {} times there", what, kills));
+}
+
+}  // namespace polder

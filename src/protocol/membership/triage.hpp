@@ -1,0 +1,43 @@
+// The one rule for a machine that lives and cannot do its work. Its seats move, and it stays out
+// for a while. A symptom that repeats at the same place on another machine is the job's own.
+// journal/sick-machines.md has the reasons.
+#pragma once
+
+#include "protocol/membership/view_changer.hpp"
+
+namespace polder {
+
+// Each machine judges itself.
+class Triage {
+ public:
+  Triage(Context& context, Pod pod) : context_(context), pod_(pod) {}
+
+  void enter_view();
+  void note_death(const input::WorkerEnded& ended, const Position& position);
+  void note_hang(Rank rank, const Position& position, Duration length);
+  bool has_a_symptom() const { return finding_ || !context_.disk_failure.empty(); }
+
+  // The change of view that a symptom calls for. None while it looks for a spare, or if it
+  // concludes the job instead. Call it on every turn until the view changes.
+  std::optional<Change> judge(ViewChanger& view_changer);
+
+ private:
+  struct Finding {
+    Symptom symptom{};
+    std::uint64_t place = 0;
+    std::string what;
+    bool condemns = true;  // this machine
+  };
+
+  Casualty casualty_so_far(Symptom symptom, std::uint64_t place) const;
+  std::optional<bool> can_be_spared(ViewChanger& view_changer);
+  void give_up();
+
+  Context& context_;
+  Pod pod_;
+  std::optional<Finding> finding_;  // the first of this view
+  std::map<Symptom, std::vector<Time>> deaths_;
+  ConditionTimer searching_;
+};
+
+}  // namespace polder

@@ -1,0 +1,96 @@
+"""A machine that lives and cannot do its work gives up its seats, and is kept out."""
+
+import os
+import pathlib
+import signal
+import time
+
+import pytest
+
+from faults.agents import Agents
+from faults.injuries import members, polder, wait_until_protected, wait_until_whole
+from faults.mixer import Mixer
+from local_cluster import signal_processes, wait_until
+from scripted import PYTHON_ENV, script
+
+
+def entry_of(status, machine):
+    return next((now for now in status["machines"] if now["id"] == machine["id"]), {})
+
+
+def wait_until_kept_out(job, machine, injure=lambda entry: None):
+    """Returns the reason."""
+
+    def is_kept_out(status):
+        injure(entry_of(status, machine))
+        return entry_of(status, machine).get("kept_out")
+
+    return entry_of(job.wait_for(is_kept_out, "its exclusion"), machine)["kept_out"]["reason"]
+
+
+@pytest.mark.parametrize("pod, death", [(1, signal.SIGBUS), (0, signal.SIGKILL)])
+def test_a_machine_whose_workers_keep_dying_is_kept_out(start_mixer, pod, death):
+    mixer, job = start_mixer("2x3", "--no-respawn")
+    sick = members(wait_until_whole(job), pod)[0]
+
+    def kill_workers(entry):
+        signal_processes([worker["pid"] for worker in entry.get("workers", [])], death)
+
+    assert death.name in wait_until_kept_out(job, sick, kill_workers)
+    assert f"{sick['id']} is kept out for " in polder("status", job).stdout
+    wait_until_protected(job, without=[sick])
+    mixer.finish(job, printer_lost=pod == 0)
+
+
+def test_a_machine_whose_disk_fails_gives_up_its_seat(start_mixer):
+    mixer, job = start_mixer("2x3", "--spares 1 --no-respawn --save-every job=10")
+    sick = members(wait_until_whole(job, saved=10), 1)[1]
+    saves = pathlib.Path(sick["dir"], "saves")
+    saves.rename(saves.with_name("gone"))
+    saves.touch()
+    assert "cannot write to its disk" in wait_until_kept_out(job, sick)
+    saved = wait_until_whole(job, without=[sick])["saved"]
+    wait_until_whole(job, without=[sick], saved=saved + 20)
+    mixer.finish(job)
+
+
+def test_a_worker_that_hangs_costs_a_rollback(start_mixer):
+    mixer, job = start_mixer("2x3", "--spares 1 --hung-after 2")
+    sick = members(wait_until_whole(job), 1)[1]
+    os.kill(sick["workers"][0]["pid"], signal.SIGSTOP)
+    assert "kept the others waiting" in wait_until_kept_out(job, sick)
+    mixer.finish(job)
+
+
+def test_a_long_superstep_is_ended_only_once(start_job, tmp_path):
+    body = f"""
+        import pathlib, time
+        tries = pathlib.Path("{tmp_path}/tries")
+        for step in job.supersteps(4):
+            if step.number == 2 and job.rank == 1:
+                if not tries.exists():
+                    tries.touch()
+                    time.sleep(1000)
+                time.sleep(1.5 * (time.time() - tries.stat().st_mtime))
+    """
+    options = "--shape 3 --local 3 --hung-after 1"
+    job = start_job(options, *script(tmp_path, body), env=PYTHON_ENV)
+    assert job.finish(180).status == 0
+    assert job.stderr.count("kept the others waiting") == 1
+
+
+def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(start_job, tmp_path):
+    mixer = Mixer(tmp_path / "mixer", "3")
+    agents = Agents(start_job, tmp_path, "--shape 3 --machines 3 --dead-after 5", mixer.command)
+    agents.start(range(4))
+    agents.up[0].wait_for_superstep(5)
+
+    def stall():
+        agents.signal(1, signal.SIGSTOP)
+        time.sleep(0.5)
+        agents.signal(1, signal.SIGCONT)
+        time.sleep(0.3)
+        return agents.own_entry(1).get("kept_out")
+
+    assert "h1" in wait_until(stall, "its exclusion")["reason"]
+    mixer.finish(agents.up[0])

@@ -1,0 +1,135 @@
+#include "protocol/membership/triage.hpp"
+
+#include <gmock/gmock.h>
+
+#include "fixtures.hpp"
+#include "protocol/membership/lag_meter.hpp"
+#include "protocol/membership/quarantine.hpp"
+#include "protocol/messages/keys.hpp"
+
+namespace polder {
+namespace {
+
+// Machine 4, in the second pod.
+class SickMachine : public testing::Test {
+ protected:
+  SickMachine() {
+    context_.plan = {.views = {view_of({0, 1, 2}), view_of({3, 4, 5})},
+                     .origins = std::vector<Save>(2, save_at(kJobLevel, 0))};
+    context_.directory.begin(*context_.plan);
+  }
+
+  void enter(PodView view) {
+    view.number = context_.roster->view(Pod{1}).number + 1;
+    context_.roster->install(Pod{1}, std::move(view));
+    triage_.enter_view();
+  }
+
+  // The seats of the view that follows, if there is no spare.
+  std::string judge() {
+    ViewChanger view_changer(context_, Pod{1});
+    view_changer.receive({keys::kSpares});
+    const std::optional<Change> change = triage_.judge(view_changer);
+    if (!change) return "";
+    enter(next_view(context_.roster->view(Pod{1}), *change, {}));
+    return names(context_.roster->view(Pod{1}).seats);
+  }
+
+  static Position after_round(std::uint64_t round) { return {{{.sent = Round{round}}, {}}}; }
+  std::string die(std::uint64_t round, bool is_killed = false) {
+    triage_.note_death({.rank = Rank{4}, .killed = is_killed}, after_round(round));
+    return judge();
+  }
+  void follow(Symptom symptom, std::uint64_t place) {
+    PodView view = view_of({3, 4, 5});
+    view.casualty = {symptom, place, {{machine(9).address, 1}}, {machine(9).address}};
+    enter(view);
+  }
+
+  Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(4), Time{}, heap()};
+  Triage triage_{context_, Pod{1}};
+};
+
+TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathInAShortTime) {
+  EXPECT_EQ(die(7), "m3 m4 m5");
+  context_.now += 1h;
+  EXPECT_EQ(die(900), "m3 m4 m5");
+  EXPECT_EQ(die(890), "m3 m5 m5");
+  EXPECT_NE(context_.sickness, "");
+}
+
+TEST_F(SickMachine, FailsTheJobIfAnotherDiedAtTheSamePlace) {
+  follow(Symptom::kDeath, 7);
+  EXPECT_EQ(die(7), "");
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
+}
+
+TEST_F(SickMachine, BlamesNoRelapseOnTheJob) {
+  context_.was_sick = true;
+  follow(Symptom::kDeath, 7);
+  EXPECT_EQ(die(7), "m3 m5 m5");
+}
+
+TEST_F(SickMachine, HaltsTheJobInTheEndIfItsPodCannotDoWithoutIt) {
+  enter(view_of({3, 4, 4}));
+  for (int kills = 1; kills < 5; ++kills) EXPECT_EQ(die(7, true), "m3 m4 m4");
+  EXPECT_EQ(die(7, true), "");
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kHalted);
+}
+
+TEST_F(SickMachine, HaltsTheJobIfItsDiskIsTheSecondToFailSinceAJobSave) {
+  follow(Symptom::kBadDisk, 0);
+  context_.disk_failure = "it is full";
+  EXPECT_EQ(judge(), "");
+  EXPECT_EQ(context_.verdict.value().reason, "it is full");
+}
+
+TEST_F(SickMachine, LetsASuperstepRunThatWasEndedOnce) {
+  follow(Symptom::kHang, 7);
+  triage_.note_hang(Rank{4}, after_round(7), 1h);
+  EXPECT_FALSE(triage_.has_a_symptom());
+  triage_.note_hang(Rank{4}, after_round(8), 1h);
+  EXPECT_EQ(judge(), "m3 m5 m5");
+}
+
+TEST_F(SickMachine, IsSeatedOnlyByAPodThatStandsStill) {
+  const std::vector<Spare> spares{{machine(9), 1h, true}};
+  const Change crash{.evicted = {machine(5)}};
+  EXPECT_EQ(names(next_view(view_of({3, 4, 5}), crash, spares).seats), "m3 m4 m3");
+  EXPECT_EQ(names(next_view(view_of({3, 3, 5}), crash, spares).seats), "m3 m3 m9");
+}
+
+TEST_F(SickMachine, StandsOutByItsLinkOnlyIfTheOthersAreFaster) {
+  const auto laggard_with = [&](const std::array<Duration, 3>& round_trips) {
+    LagMeter meter(context_, view_of({3, 4, 5}).seats);
+    for (int beat = 0; beat < 100; ++beat) {
+      context_.now += kHeartbeat;
+      for (int number = 3; const Duration trip : round_trips)
+        meter.note(machine(number++).id, {.echo = context_.now.time_since_epoch() - trip});
+      meter.look();
+    }
+    return meter.look().value_or(Laggard{}).reason;
+  };
+  EXPECT_EQ(laggard_with({0ms, 1ms, 90ms}), "the link of m5 took 90 ms for a round trip");
+  EXPECT_EQ(laggard_with({0ms, 60ms, 90ms}), "");
+}
+
+TEST(Quarantine, GrowsWithEachRelapseAndIsForgotten) {
+  Quarantine quarantine;
+  Time now;
+  for (const Duration term : {30s, 120s, 480s}) {
+    quarantine.note_exit("its workers die", true, now);
+    EXPECT_EQ(quarantine.exclusion(now).value().left, term);
+    now += term + 1s;
+    EXPECT_EQ(quarantine.exclusion(now).value().left, 0s);
+  }
+  now += 2h;
+  for (int evictions = 0; evictions < 3; ++evictions) {
+    EXPECT_FALSE(quarantine.exclusion(now));
+    quarantine.note_exit("", true, now);
+  }
+  EXPECT_EQ(quarantine.exclusion(now).value().left, 30s);
+}
+
+}  // namespace
+}  // namespace polder

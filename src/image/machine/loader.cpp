@@ -107,6 +107,8 @@ std::vector<std::string> environment() {
   tunables +=
       fmt::format("{}glibc.cpu.hwcaps=-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-RTM,-FMA4",
                   tunables.empty() ? "" : ":");
+  // Or each rank would take all the cores of the host on which it happens to start.
+  variables.try_emplace("OMP_NUM_THREADS", "1");
   // OpenMP's default. Under OMP_WAIT_POLICY=active its idle threads would never sleep for a save.
   if (const auto policy = variables.find("OMP_WAIT_POLICY");
       policy != variables.end() && ::strcasecmp(policy->second.c_str(), "active") == 0) {

@@ -91,7 +91,9 @@ def crash_every_pod(job):
     status = wait_for_work(job)
     before = [pod["rollbacks"] for pod in status["pods"]]
     for pod in status["pods"]:
-        job.signal_machine(next(one for one in status["machines"] if one["pod"] == pod["id"]))
+        machines = [one for one in status["machines"] if one["pod"] == pod["id"]]
+        # Not the one that prints, whose last lines may come twice.
+        job.signal_machine(max(machines, key=lambda one: [w["rank"] for w in one["workers"]]))
     job.wait_for(
         lambda now: all(pod["rollbacks"] > was for pod, was in zip(now["pods"], before)),
         "a rollback in every pod",

@@ -15,16 +15,29 @@ inline constexpr long kSystemCall = 0x504f4c;
 
 // The system call's first argument. Saves hold programs that use these numbers and structs.
 enum class Request : long {
-  kStart,     // (Place*): the libraries are loaded, and none of their code has run
+  kStart,     // (Board*): the libraries are loaded, and none of their code has run
   kExchange,  // (Exchange*)
   kFinalize,  // from now on, a rank that exits with an error lets the others finish
   kFail,      // (const char* message)
   kCommand,   // (const char* line): as system()
+  kCompare,   // (Comparison*): whether the value is greater, as an observed value
 };
 
-struct Place {
+// In the program's memory, and shared with the host. See job/pacing.hpp.
+struct Board {
   int rank = 0;
   int ranks = 1;
+  bool is_paced = false;
+  bool others_talk = false;    // some ranks may need the next boundary soon
+  bool has_new_lines = false;  // which need an order
+  unsigned standstills = 0;
+
+  bool needs_order = false;  // the program sets this, and the host sets the rest
+};
+
+struct Comparison {
+  const std::uint64_t* value = nullptr;
+  std::uint64_t limit = 0;
 };
 
 struct Parcel {
@@ -38,6 +51,7 @@ struct Exchange {
   const Parcel* parcels = nullptr;
   std::size_t parcel_count = 0;
   const char* waiting_call = nullptr;  // for the report of a deadlock. Null: pass just one boundary
+  bool talks_on = false;               // no long work follows this call
 
   // The host sets these. What has arrived is in order of sender, and good until the next exchange.
   bool is_sent = false;

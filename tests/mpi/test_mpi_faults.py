@@ -1,10 +1,12 @@
 """Unchanged programs give MPICH's results through crashes, stops and power cuts."""
 
+import math
 import shutil
+import signal
 
 import pytest
 
-from local_cluster import run
+from local_cluster import run, signal_processes
 from mpi_programs import (
     CALM,
     TWO_PODS,
@@ -96,14 +98,18 @@ def test_bsplib(start_job, tmp_path):
 
 
 def test_a_pod_runs_ahead_and_rolls_back_alone(start_job, tmp_path, gate):
-    ours, theirs = build_both(tmp_path, "mpicc", "pods.c")
-    job = start_job(f"{TWO_PODS} {CALM} --save-every pod=128", ours)
-    status = job.wait_for(lambda now: now["pods"] and now["pods"][1]["saved"] >= 512, "a pod save")
-    assert status["pods"][0]["superstep"] <= 20
-    job.wait_for(lambda now: now["pods"][1]["protected"])
+    ours = build(tmp_path, "polder-mpicc", "pods.c")
+    job = start_job(f"{TWO_PODS} {CALM} --save-every pod=128", ours, prefix=inside(tmp_path))
+    status = job.wait_for(lambda now: now["pods"] and now["pods"][0]["superstep"] > 0, "pod loops")
+    machines = [machine for machine in status["machines"] if machine["pod"] == 0]
+    workers = [worker["pid"] for machine in machines for worker in machine["workers"]]
+    signal_processes(workers, signal.SIGSTOP)
+    loop_end = math.ceil(status["pods"][0]["superstep"] / 512) * 512
+    job.wait_for(lambda now: now["pods"][1]["saved"] >= loop_end and now["pods"][1]["protected"])
     job.crash_in_pod(1)
     job.wait_for(lambda now: now["pods"][1]["rollbacks"] > 0)
-    assert finish(job, gate) == run_mpich(tmp_path / "theirs", 6, theirs)
+    signal_processes(workers, signal.SIGCONT)
+    assert finish(job, gate) == "seen\n"
     assert job.status()["pods"][0]["rollbacks"] == 0
 
 
@@ -119,3 +125,19 @@ def test_a_resume_needs_the_same_program(start_job, tmp_path, gate):
     assert f"{ours} has changed since the save" in result.stderr
     build(tmp_path, "polder-mpicc", "random.c")
     assert "rounds" in finish(start_job(options, ours, 0, 1, **how), gate)
+
+
+def test_ranks_that_talk_in_turn_come_to_work_together(start_job, tmp_path):
+    ours = build(tmp_path, "polder-mpicc", "uneven.c")
+    assert start_job(f"--shape 4 --local 1 {CALM}", ours).finish().status == 0
+
+
+def test_no_timing_shows_in_wildcards_or_in_the_order_of_lines(start_job, tmp_path):
+    ours = build(tmp_path, "polder-mpicc", "uneven.c")
+
+    def calmly(rounds, seed):
+        return start_job(f"--shape 2x3 --local 1 {CALM}", ours, rounds, seed).finish().stdout
+
+    assert calmly(220, 0) == calmly(220, 0x3F00) == calmly(220, 0x1526) != ""
+    output = through_faults(start_job, tmp_path / "ours", ours, 0, 0x3F00)
+    assert output == calmly(rounds_in(output), 0)

@@ -1,6 +1,8 @@
 // Standard input, output and error of the program in an image.
 #pragma once
 
+#include <utility>
+
 #include "image/job/observed_log.hpp"
 
 namespace polder::image {
@@ -12,9 +14,11 @@ class StandardStreams {
   // All of the launcher's standard input for rank 0, and nothing for others. Throws UsageError.
   std::string read_input();
 
-  void write_output(std::string_view text) { output_ += text; }
+  void write_output(std::string_view text);
   void write_error(std::string_view text);  // at once, unless this is a replay
 
+  bool take_news() { return std::exchange(has_news_, false); }  // of output
+  void withhold_lines(bool now) { withholds_lines_ = now; }
   bool has_much_output() const;
   // The whole lines so far, without the last newline. None if there are none.
   std::optional<std::string> take_lines();
@@ -27,6 +31,8 @@ class StandardStreams {
   ObservedLog& log_;
   int rank_;
   std::string output_;
+  bool has_news_ = false;
+  bool withholds_lines_ = false;
 };
 
 }  // namespace polder::image

@@ -18,6 +18,8 @@ constexpr std::string_view kFormat = "image-1\n";
 // How long a rank that fails lets the others print, should they be slow to come to the boundary.
 constexpr std::chrono::seconds kPatienceAtFailure{10};
 
+constexpr std::size_t kMostSpareBytes = std::size_t{4} << 20;  // of messages that have been read
+
 [[noreturn]] void refuse(const SystemCall& call) {
   static const std::map<long, std::string_view> kNames{
 #include "system_call_names.inc"
@@ -93,7 +95,8 @@ long Host::serve(const SystemCall& call) try {
     } catch (const CallFails& failure) {
       return -failure.error;
     } catch (const NeedsBoundary&) {
-      activity_ = {.busy = 1, .outward = streams_.has_much_output()};
+      activity_ = kRuns | kIsBusy;
+      if (streams_.has_much_output()) activity_ |= kNeedsJob;
     }
     pass_boundary();
   }
@@ -111,9 +114,13 @@ std::optional<long> Host::try_to_serve(const SystemCall& call) {
       return fail_after_output(
           fmt::format("the program raised the signal \"{}\"", ::strsignal(call.integer(2))));
     default:
-      if (rounds_.is_held()) throw NeedsBoundary{};
+      if (rounds_.any(kHolds) || (log_.has_many_looks() && threads_.is_main_calling()))
+        throw NeedsBoundary{};
       if (const std::optional<long> result = process_calls_.serve(call)) return result;
-      if (const std::optional<long> result = file_calls_.serve(call)) return result;
+      if (const std::optional<long> result = file_calls_.serve(call)) {
+        if (streams_.take_news()) pacing_.note_lines();
+        return result;
+      }
       if (seeks_name_cache(call)) return -EACCES;
       refuse(call);
   }
@@ -124,7 +131,8 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
   switch (request) {
     case kStart:
       log_.start();
-      *at<gate::Place>(argument) = {job_.rank(), job_.ranks()};
+      pacing_.attach(argument);
+      pacing_.board() = {job_.rank(), job_.ranks()};
       return 0;
     case kExchange:
       return exchange(*at<gate::Exchange>(argument));
@@ -135,30 +143,37 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       return fail_after_output(at(argument));
     case kCommand:
       return disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
+    case kCompare:
+      return log_.get(ObservedLog::Topic::kPace, [pair = at<gate::Comparison>(argument)] {
+        return *pair->value > pair->limit;
+      });
   }
   throw UsageError("the program's libpolder-mpi is of another release than polder-image");
 }
 
 std::optional<long> Host::exchange(gate::Exchange& exchange) {
-  activity_.busy = 1;
+  activity_ = kRuns | kIsBusy;
+  if (exchange.talks_on) activity_ |= kTalksOn;
   if (!exchange.is_sent) {
     if (disk_.holds_changes()) return std::nullopt;  // nobody may hear of them before their receipt
     log_.close(rounds_.step());
     for (const gate::Parcel& parcel : std::span(exchange.parcels, exchange.parcel_count))
       rounds_.send(parcel.rank, {parcel.bytes, parcel.size});
     exchange.is_sent = true;
+    if (arrived_.bytes().size() > kMostSpareBytes) arrived_.resize(memory_, 0);
     // Messages may wait unread since a boundary that another call has passed.
-    activity_.busy = exchange.waiting_call == nullptr || may_have_mail_;
+    if (exchange.waiting_call != nullptr && !may_have_mail_) activity_ &= ~kIsBusy;
     return std::nullopt;
   }
-  if (rounds_.is_held()) return std::nullopt;
+  if (rounds_.any(kHolds)) return std::nullopt;
   std::size_t size = 0;
   rounds_.receive([&](std::string_view bytes) {
     arrived_.write(memory_, std::exchange(size, size + bytes.size()), bytes);
   });
   may_have_mail_ = false;
-  if (size == 0 && exchange.waiting_call != nullptr) {
-    activity_.busy = 0;
+  if (size == 0 && exchange.waiting_call != nullptr && !pacing_.has_just_ended()) {
+    activity_ &= ~kIsBusy;
+    pacing_.note_idle();
     if (!rounds_.is_stuck()) return std::nullopt;
     fail(fmt::format("deadlock: {} waits for a message, but every rank waits or has exited",
                      exchange.waiting_call));
@@ -173,13 +188,13 @@ std::nullopt_t Host::exit(int status) {
   exit_status_ = status;
   streams_.end_last_line();
   if (!disk_.holds_changes()) disk_.finish();
-  activity_ = {.finished = !disk_.holds_changes()};
+  activity_ = disk_.holds_changes() || pacing_.withholds_lines() ? kRuns : Activity{};
   return std::nullopt;
 }
 
 // A program that gives up has mostly said why, and often on another rank than the first to exit.
 std::nullopt_t Host::fail_after_output(const std::string& message) {
-  if (std::exchange(has_shown_failure_, true)) fail(message);
+  if (++failing_boundaries_ > 2) fail(message);  // the first one ends any pacing
   streams_.end_last_line();
   std::thread([message, last_words = streams_]() mutable {
     std::this_thread::sleep_for(kPatienceAtFailure);
@@ -187,7 +202,7 @@ std::nullopt_t Host::fail_after_output(const std::string& message) {
     last_words.spill();
     std::_Exit(EXIT_FAILURE);
   }).detach();
-  activity_ = {.busy = 1, .outward = 1};
+  activity_ = kRuns | kIsBusy | kNeedsJob | kFails;
   return std::nullopt;
 }
 
@@ -214,10 +229,10 @@ void Host::pass_boundary() {
     if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
     if (!earlier) worker_.await_causes();
     receipt_ = disk_.release(earlier, is_replaying);
-    activity_.holding = 1;
+    activity_ |= kHolds;
   }
   may_have_mail_ = true;
-  rounds_.pass(std::exchange(activity_, {}));
+  rounds_.pass(activity_ | pacing_.before_boundary());
   begin_superstep();
 }
 
@@ -228,6 +243,9 @@ void Host::begin_superstep() {
     job_.finish();
     std::_Exit(EXIT_SUCCESS);
   }
+  process_calls_.begin_superstep();
+  pacing_.after_boundary(rounds_);
+  streams_.withhold_lines(pacing_.withholds_lines());
   if (const auto receipt = std::exchange(receipt_, std::nullopt))
     observe(worker_, rounds_.step(), encode(*receipt).header);
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "image/files/file_calls.hpp"
+#include "image/job/pacing.hpp"
 #include "image/job/process_calls.hpp"
-#include "image/job/rounds.hpp"
 #include "image/machine/loader.hpp"
 
 namespace polder::image {
@@ -16,8 +16,8 @@ class Host {
 
   [[noreturn]] void run();
 
-  POLDER_FIELDS(memory_, code_, streams_, disk_, files_, process_calls_, rounds_, arrived_,
-                may_have_mail_, receipt_, uses_avx2_, has_finalized_, has_shown_failure_,
+  POLDER_FIELDS(memory_, code_, streams_, disk_, files_, process_calls_, rounds_, pacing_, arrived_,
+                may_have_mail_, receipt_, uses_avx2_, has_finalized_, failing_boundaries_,
                 exit_status_)
 
  private:
@@ -49,14 +49,15 @@ class Host {
   FileCalls file_calls_{files_, disk_, program_.path};
   ProcessCalls process_calls_{memory_, code_, threads_, files_, log_};
   Rounds rounds_{job_, [this] { return streams_.take_lines(); }};
+  Pacing pacing_;
 
-  Activity activity_;               // in this superstep
+  Activity activity_ = 0;           // in this superstep
   ImageBuffer arrived_;             // messages
   std::optional<Receipt> receipt_;  // of the last superstep's changes
   bool may_have_mail_ = false;
   bool uses_avx2_ = has_avx2_and_fma();
   bool has_finalized_ = false;
-  bool has_shown_failure_ = false;
+  int failing_boundaries_ = 0;
   int exit_status_ = 0;
 };
 

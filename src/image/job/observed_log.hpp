@@ -10,7 +10,7 @@ namespace polder::image {
 class ObservedLog {
  public:
   // Each has its own order, since threads may race for different ones.
-  enum class Topic : std::uint8_t { kClock, kHost, kFileStatus, kFileContent, kErrorOutput };
+  enum class Topic : std::uint8_t { kClock, kHost, kFileStatus, kFileContent, kErrorOutput, kPace };
 
   explicit ObservedLog(core::Worker& worker) : worker_(worker) {}
 
@@ -28,6 +28,8 @@ class ObservedLog {
 
   // Whether an earlier process has come to the end of this superstep, or further.
   bool is_replaying();
+  // As when a program spins until a file appears.
+  bool has_many_looks() { return taken_[Topic::kFileStatus] > 10'000; }
   // Counts bytes that are about to be kept. False once this superstep is over the budget.
   bool spend(std::size_t bytes, std::size_t budget) {
     return has_started_ && (bytes_ += bytes) <= budget;

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kHost = ObservedLog::Topic::kHost;
 constexpr auto kTick = 10ms;  // of times()
+constexpr auto kMostSleepInSuperstep = 250ms;
 
 // Linux's own sizes, which are not the C library's.
 constexpr std::size_t kSignalSetBytes = 8;
@@ -108,6 +109,7 @@ std::optional<long> ProcessCalls::serve_threads(const SystemCall& call) {
     case SYS_sched_yield:
       return threads_.sleep([&] { return pass_on(call); });
     case SYS_clone:
+      has_had_threads_ = true;
       return threads_.clone(call);
     case SYS_exit:
       threads_.end_caller();
@@ -125,7 +127,15 @@ std::optional<long> ProcessCalls::serve_threads(const SystemCall& call) {
   }
 }
 
+// A rank may sleep until somebody has seen its lines or files, or until another rank has written
+// one.
+// If it has threads, it may be waiting for those, and then sleeps otherwise in a replay.
 long ProcessCalls::sleep(timespec time) {
+  if (!has_had_threads_ && !std::exchange(has_passed_for_sleep_, false)) {
+    slept_ += std::min<time_t>(time.tv_sec, 1) * 1s + time.tv_nsec * 1ns;
+    has_passed_for_sleep_ = slept_ > kMostSleepInSuperstep;
+    if (has_passed_for_sleep_) throw NeedsBoundary{};
+  }
   return threads_.sleep([&] { return or_error(::nanosleep(&time, nullptr)); });
 }
 

@@ -17,8 +17,9 @@ class ProcessCalls {
   // None if it is no such call.
   std::optional<long> serve(const SystemCall& call);
   void restore() const;
+  void begin_superstep() { slept_ = {}; }
 
-  POLDER_FIELDS(clocks_, process_id_, file_mask_)
+  POLDER_FIELDS(clocks_, process_id_, file_mask_, has_passed_for_sleep_, has_had_threads_)
 
  private:
   std::optional<long> serve_memory(const SystemCall& call);
@@ -38,6 +39,9 @@ class ProcessCalls {
   Clocks clocks_;
   std::optional<int> process_id_;  // of the first process that was asked
   std::optional<mode_t> file_mask_;
+  Nanoseconds slept_{};
+  bool has_passed_for_sleep_ = false;
+  bool has_had_threads_ = false;
 };
 
 }  // namespace polder::image

@@ -9,14 +9,19 @@
 
 namespace polder::image {
 
-// What a rank is up to at a boundary, or how many of a group's are.
-struct Activity {
-  std::uint64_t busy = 0;      // it has sent something, or will go on without a message
-  std::uint64_t outward = 0;   // it needs the job's boundary
-  std::uint64_t holding = 0;   // it needs one more superstep before anybody computes
-  std::uint64_t finished = 0;  // its program has exited
-  POLDER_FIELDS(busy, outward, holding, finished)
+// What a rank tells its group at a boundary.
+enum Flag : std::uint32_t {
+  kRuns = 1 << 0,    // the job must not end yet
+  kIsBusy = 1 << 1,  // it will go on without a message
+  kHasSent = 1 << 2,
+  kNeedsJob = 1 << 3,  // the pod's boundary is not enough
+  kHolds = 1 << 4,     // it needs one more superstep before anybody computes
+  kFails = 1 << 5,
+  kTalksOn = 1 << 6,  // for these three, see pacing.hpp
+  kNeedsOrder = 1 << 7,
+  kWantsPacing = 1 << 8,
 };
+using Activity = std::uint32_t;  // flags
 
 class Rounds {
  public:
@@ -25,21 +30,23 @@ class Rounds {
 
   // Opens the loops, or goes back into those that the saved fields tell of.
   void begin();
-  void pass(const Activity& own);
+  void pass(Activity own);
   core::StepId step() const { return pod_step_ != core::StepId{} ? pod_step_ : job_step_; }
 
   void send(int rank, std::string_view bytes);
   void receive(const std::function<void(std::string_view)>& take);
 
   // As of the last boundary.
-  bool is_held() const { return all_.holding > 0; }
-  bool is_stuck() const { return is_of_job_ && all_.busy + all_.holding == 0; }
+  bool any(Activity flags) const { return (all_ & flags) != 0; }
+  bool was_of_job() const { return is_of_job_; }
+  bool is_stuck() const { return is_of_job_ && !is_moving(); }
   bool has_ended() const { return job_step_ == core::StepId{}; }
 
   POLDER_FIELDS(own_, all_, is_of_job_, inward_supersteps_, digest_)
 
  private:
-  Activity sum(core::StepId step);
+  bool is_moving() const { return any(kIsBusy | kHasSent | kHolds); }
+  Activity combine(core::StepId step);
   void pass_job();
   void open_pod_loop();
 
@@ -52,11 +59,10 @@ class Rounds {
   core::StepId job_step_{};
   core::StepId pod_step_{};
   Index pod_supersteps_ = 0;
-  bool has_sent_ = false;  // in this superstep
-  bool has_sent_outward_ = false;
+  Activity sending_ = 0;  // in this superstep
 
-  Activity own_;
-  Activity all_{.busy = 1};
+  Activity own_ = 0;
+  Activity all_ = kIsBusy;
   bool is_of_job_ = true;      // whether `all_` is
   int inward_supersteps_ = 0;  // of the job, in a row
   std::uint64_t digest_ = 0;   // of all that this rank has sent, for footprints to compare

@@ -184,7 +184,7 @@ long Threads::clone(const SystemCall& call) {
 }
 
 void Threads::end_caller() {
-  if (caller_ == &threads_.front())
+  if (is_main_calling())
     throw UsageError("the program's main thread calls pthread_exit(). Return from main instead");
   if (const Address word = caller().cleared_at_exit; word != 0) {
     std::atomic_ref(*at<int>(word)).store(0);

@@ -28,7 +28,7 @@ void dismiss_others() {
 }  // namespace
 
 void bsp_init(void (*spmd_part)(), int /*argc*/, char** /*argv*/) {
-  if (place().rank == 0) {
+  if (board().rank == 0) {
     std::atexit(dismiss_others);
     return;
   }
@@ -41,7 +41,7 @@ void bsp_begin(int maxprocs) {
   const Call call;
   if (has_begun) fail("a program can have only one parallel part");
   has_begun = true;
-  if (place().rank == 0 && maxprocs < 1) fail("%d processes are too few", maxprocs);
+  if (board().rank == 0 && maxprocs < 1) fail("%d processes are too few", maxprocs);
   MPI_Bcast(&maxprocs, 1, MPI_INT, 0, MPI_COMM_WORLD);  // only process 0 may have read it
   Communicator& world = communicators()[MPI_COMM_WORLD];
   Group first = world.members;
@@ -57,7 +57,7 @@ void bsp_end() {
   machine().sync(true);
   delete running;
   running = nullptr;
-  if (place().rank != 0) std::exit(EXIT_SUCCESS);
+  if (board().rank != 0) std::exit(EXIT_SUCCESS);
 }
 
 void bsp_abort(const char* format, ...) {
@@ -71,9 +71,9 @@ void bsp_abort(const char* format, ...) {
   fail("%.*s", length, message.data());
 }
 
-int bsp_nprocs() { return running != nullptr ? running->processes().size() : place().ranks; }
+int bsp_nprocs() { return running != nullptr ? running->processes().size() : board().ranks; }
 
-int bsp_pid() { return place().rank; }
+int bsp_pid() { return board().rank; }
 
 double bsp_time() { return MPI_Wtime() - begun_at; }
 

@@ -46,7 +46,7 @@ int MPI_Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
     int job_rank;
   };
   Communicator& parent = communicators()[comm];
-  std::vector<Wish> wishes(parent.size(), {color, key, place().rank});
+  std::vector<Wish> wishes(parent.size(), {color, key, board().rank});
   MPI_Allgather(MPI_IN_PLACE, 0, MPI_BYTE, wishes.data(), sizeof(Wish), MPI_BYTE, comm);
   std::ranges::stable_sort(wishes, {}, &Wish::key);
   Group group;
@@ -61,7 +61,7 @@ int MPI_Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
 int MPI_Comm_split_type(MPI_Comm comm, int split_type, int /*key*/, MPI_Info /*info*/,
                         MPI_Comm* newcomm) {
   const Call call;
-  const Group alone = split_type == MPI_UNDEFINED ? Group() : Group{place().rank};
+  const Group alone = split_type == MPI_UNDEFINED ? Group() : Group{board().rank};
   *newcomm = handle_for(communicators()[comm].make_child(alone));
   return MPI_SUCCESS;
 }
@@ -98,7 +98,7 @@ int MPI_Comm_group(MPI_Comm comm, MPI_Group* group) {
 
 int MPI_Group_rank(MPI_Group group, int* rank) {
   const Call call;
-  *rank = rank_in(groups()[group], place().rank);
+  *rank = rank_in(groups()[group], board().rank);
   return MPI_SUCCESS;
 }
 

@@ -78,7 +78,7 @@ int MPI_Get_library_version(char* version, int* resultlen) {
 // A rank may move at any time, so a program must not take two of them for neighbours on one host.
 int MPI_Get_processor_name(char* name, int* resultlen) {
   const Call call;
-  *resultlen = std::snprintf(name, MPI_MAX_PROCESSOR_NAME, "polder-%d", place().rank);
+  *resultlen = std::snprintf(name, MPI_MAX_PROCESSOR_NAME, "polder-%d", board().rank);
   return MPI_SUCCESS;
 }
 

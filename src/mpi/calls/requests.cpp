@@ -66,6 +66,7 @@ int MPI_Waitall(int count, MPI_Request array_of_requests[], MPI_Status* array_of
 int MPI_Waitany(int count, MPI_Request array_of_requests[], int* index, MPI_Status* status) {
   const Call call;
   const Requests some(array_of_requests, count);
+  post().require_order();
   post().wait_until([&] { return is_any_over(some); });
   const auto ready = std::ranges::find_if(some, is_ready);
   *index = ready != some.end() ? static_cast<int>(ready - some.begin()) : MPI_UNDEFINED;
@@ -77,6 +78,7 @@ int MPI_Waitsome(int incount, MPI_Request array_of_requests[], int* outcount,
                  int array_of_indices[], MPI_Status* array_of_statuses) {
   const Call call;
   const Requests some(array_of_requests, incount);
+  post().require_order();
   post().wait_until([&] { return is_any_over(some); });
   *outcount = std::ranges::any_of(some, is_active) ? 0 : MPI_UNDEFINED;
   for (int place = 0; place < incount; ++place) {

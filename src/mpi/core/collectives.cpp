@@ -48,7 +48,7 @@ void Stage::receive(int rank, Buffer buffer) {
 }
 
 void Stage::finish() {
-  const bool is_alone = communicator_.size() == 1 && place().ranks > 1;
+  const bool is_alone = communicator_.size() == 1 && board().ranks > 1;
   if (receives_.empty() && !is_alone) post().pass_boundary();
   for (const Receiving& receive : receives_) {
     post().wait_until([&] { return receive->is_done; });

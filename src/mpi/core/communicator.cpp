@@ -9,11 +9,11 @@ namespace polder::mpi {
 namespace {
 
 Handles<Communicator> predefined_communicators() {
-  Group all(place().ranks);
+  Group all(board().ranks);
   std::iota(all.begin(), all.end(), 0);
   Handles<Communicator> communicators(MPI_COMM_WORLD, "communicator");
-  communicators.predefine(MPI_COMM_WORLD, {MPI_COMM_WORLD, std::move(all), place().rank});
-  communicators.predefine(MPI_COMM_SELF, {MPI_COMM_SELF, {place().rank}});
+  communicators.predefine(MPI_COMM_WORLD, {MPI_COMM_WORLD, std::move(all), board().rank});
+  communicators.predefine(MPI_COMM_SELF, {MPI_COMM_SELF, {board().rank}});
   return communicators;
 }
 
@@ -42,7 +42,7 @@ int Communicator::checked_rank(int other) const {
 
 std::optional<Communicator> Communicator::make_child(Group group) {
   const std::array descent{context, ++children};
-  const int own = rank_in(group, place().rank);
+  const int own = rank_in(group, board().rank);
   if (own == MPI_UNDEFINED) return std::nullopt;
   const std::string_view bytes(reinterpret_cast<const char*>(descent.data()), sizeof descent);
   return Communicator{std::hash<std::string_view>()(bytes), std::move(group), own};

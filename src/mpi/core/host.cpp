@@ -14,11 +14,11 @@
 namespace polder::mpi {
 namespace {
 
-constinit gate::Place own_place;
+constinit gate::Board own_board;
 
 [[noreturn]] void become_host(int count, char** arguments, char** environment) {
   Dl_info library{};
-  ::dladdr(&own_place, &library);
+  ::dladdr(&own_board, &library);
   std::string host = library.dli_fname;
   host.replace(host.rfind('/') + 1, std::string::npos, "polder/polder-image");
   std::array<char, PATH_MAX> program{};
@@ -33,16 +33,16 @@ constinit gate::Place own_place;
 
 // The library is linked with `-z initfirst`, so no other code of the program has run.
 [[gnu::constructor(101)]] void start(int count, char** arguments, char** environment) {
-  const auto address = reinterpret_cast<std::uintptr_t>(&own_place);
+  const auto address = reinterpret_cast<std::uintptr_t>(&own_board);
   if (address < gate::kImageBegin || address >= gate::kImageEnd)
     become_host(count, arguments, environment);
-  ask_host(gate::Request::kStart, &own_place);
+  ask_host(gate::Request::kStart, &own_board);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // as under mpirun
 }
 
 }  // namespace
 
-const gate::Place& place() { return own_place; }
+gate::Board& board() { return own_board; }
 
 long ask_host(gate::Request request, const void* argument) {
   return ::syscall(gate::kSystemCall, request, argument);

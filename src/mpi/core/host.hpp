@@ -2,11 +2,13 @@
 // and is saved with the program.
 #pragma once
 
+#include <utility>
+
 #include "image/gate.hpp"
 
 namespace polder::mpi {
 
-const gate::Place& place();
+gate::Board& board();
 
 long ask_host(gate::Request request, const void* argument = nullptr);
 
@@ -18,13 +20,17 @@ class Call {
   }
   Call(const Call&) = delete;
   ~Call() {
-    if (is_outermost_) name_ = nullptr;
+    if (!is_outermost_) return;
+    if (at_return_ != nullptr) std::exchange(at_return_, nullptr)();
+    name_ = nullptr;
   }
 
   static const char* name() { return name_ != nullptr ? name_ : "a call"; }
+  static void at_return(void (*last_act)()) { at_return_ = last_act; }
 
  private:
   static inline const char* name_ = nullptr;
+  static inline void (*at_return_)() = nullptr;
   bool is_outermost_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "mpi/core/communicator.hpp"
 #include "mpi/core/datatype.hpp"
+#include "mpi/core/pacer.hpp"
 
 namespace polder::mpi {
 
@@ -44,12 +45,17 @@ class Post {
   // Of the message that such a receive would take now.
   std::optional<Envelope> find(const Communicator& communicator, int source, int tag);
 
+  // Before anything that depends on which message comes first.
+  void require_order();
+
   void pass_boundary() { exchange(nullptr); }
   void wait_until(const auto& is_over) {
+    note(reinterpret_cast<std::uintptr_t>(Call::name()));
     while (!is_over()) exchange(Call::name());
   }
   // A program may spin on this, so a test that fails passes one boundary and tries again.
   bool test(const auto& is_over) {
+    require_order();
     if (is_over()) return true;
     pass_boundary();
     return static_cast<bool>(is_over());
@@ -66,8 +72,11 @@ class Post {
     std::string bytes;
   };
 
+  void note(std::uint64_t event);
+  void end_call();
   void enqueue(int job_rank, const Header& header, const Buffer& buffer);
   void exchange(const char* waiting_call);
+  void match(std::string_view arrived);
   void deliver(const Header& header, std::string_view bytes, Receive& receive);
   std::list<Message>::iterator first_match(const Envelope& wanted);
 
@@ -76,6 +85,11 @@ class Post {
   std::list<Receiving> waiting_;
   std::list<Message> unexpected_;
   unsigned receipts_ = 0;
+
+  Pacer pacer_;
+  int paced_calls_ = 0;
+  unsigned standstills_ = 0;
+  bool call_needs_order_ = false;
 };
 
 Post& post();

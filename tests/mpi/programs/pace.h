@@ -14,8 +14,8 @@ static inline int goes_on(int round, int rounds) {
   if (rounds == 0) {
     if (rank == 0) usleep(30000);
     more = rank == 0 && access(getenv("STOP_FILE"), F_OK) != 0;
-    MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD);
   }
+  MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD);
   if (!more && rank == 0) printf("rounds %d\n", round);
   return more;
 }

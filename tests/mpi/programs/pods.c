@@ -1,4 +1,4 @@
-// Each three ranks talk only among themselves.
+// Each three ranks talk only among themselves, until the file $STOP_FILE appears.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,14 +10,18 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_split(MPI_COMM_WORLD, rank / 3, 0, &pod);
-  unsigned value = 0;
-  for (int step = 0; step < 2000; ++step) {
-    // The first pod stands still until the second has come far.
-    while (rank == 0 && step == 20 && access(getenv("STOP_FILE"), F_OK) != 0) usleep(10000);
-    value = 5 * value + rank;
-    MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_UNSIGNED, MPI_SUM, pod);
+  int stops = 0;
+  for (int step = 0; !stops; ++step) {
+    usleep(2000);
+    int sum = step + rank % 3;
+    MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, pod);
+    if (sum != 3 * step + 3) MPI_Abort(pod, 1);
+    stops = access(getenv("STOP_FILE"), F_OK) == 0;
+    MPI_Bcast(&stops, 1, MPI_INT, 0, pod);
   }
-  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_UNSIGNED, MPI_SUM, MPI_COMM_WORLD);
-  if (rank == 0) printf("%u\n", value);
+  // With no call of MPI in between.
+  if (rank == 0) fclose(fopen("sign", "w"));
+  while (rank == 3 && access("sign", F_OK) != 0) usleep(50000);
+  if (rank == 3) printf("seen\n");
   MPI_Finalize();
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/store.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
@@ -25,6 +26,9 @@ struct AgentOptions {
   unsigned resume_attempts = 0;
   std::filesystem::path archive;   // empty for none
   bool is_resume_attempt = false;  // so no user has just started it
+  // Every agent's address, in one order on all machines. Only a hint: see src/protocol/store.
+  std::vector<std::string> hosts;
+  std::set<StoreId> ended_stores;  // whose runs this agent has seen end
 };
 
 }  // namespace polder

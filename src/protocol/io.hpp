@@ -176,9 +176,10 @@ struct ListStore {
   std::string prefix;
 };
 
-// The machines that should keep the store from now on.
+// The machines that should keep the store from now on, and this machine's way to them.
 struct ChooseKeepers {
   std::vector<Member> keepers;
+  std::vector<std::string> block;  // the addresses of its pod, or of a spare's home pod
 };
 
 // Disk effects are carried out in order, and each is synced before the next begins.

@@ -9,6 +9,7 @@
 
 #include "model/errors.hpp"
 #include "os/descriptor.hpp"
+#include "os/net/openssl.hpp"
 
 namespace polder::control {
 namespace {
@@ -37,7 +38,8 @@ std::string server_of(const std::string& url) {
 // libcurl would parse the files for each connection, which takes longer than its handshake.
 CURLcode copy_identity(CURL*, SSL_CTX* to, SSL_CTX* from) {
   SSL_CTX_set_mode(to, SSL_MODE_NO_AUTO_CHAIN);  // the server has the authority already
-  const bool is_copied = SSL_CTX_use_certificate(to, SSL_CTX_get0_certificate(from)) == 1 &&
+  const bool is_copied = SSL_CTX_set1_groups_list(to, openssl::kKeyExchanges) == 1 &&
+                         SSL_CTX_use_certificate(to, SSL_CTX_get0_certificate(from)) == 1 &&
                          SSL_CTX_use_PrivateKey(to, SSL_CTX_get0_privatekey(from)) == 1 &&
                          SSL_CTX_set1_verify_cert_store(to, SSL_CTX_get_cert_store(from)) == 1;
   return is_copied ? CURLE_OK : CURLE_SSL_CERTPROBLEM;

@@ -9,6 +9,7 @@
 
 #include "control/ports.hpp"
 #include "model/codec.hpp"
+#include "os/net/openssl.hpp"
 
 namespace polder::control {
 namespace {
@@ -114,6 +115,7 @@ Greeter::Greeter(HttpClient& http, tcp::acceptor acceptor, const IdentityFiles& 
   tls_.use_private_key_file(identity.private_key, asio::ssl::context::pem);
   tls_.load_verify_file(identity.authority);
   tls_.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX_set1_groups_list(tls_.native_handle(), openssl::kKeyExchanges);
   SSL_CTX_set_num_tickets(tls_.native_handle(), 0);
   accept();
 }

@@ -5,11 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "model/ids.hpp"
+#include "model/store.hpp"
 
 namespace polder::control {
 
-enum class StoreId : std::uint64_t {};  // random, and new for each store
 enum class EtcdMemberId : std::uint64_t {};
 
 // Lets one agent start one etcd member, once, as a learner.

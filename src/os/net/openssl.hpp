@@ -12,6 +12,9 @@
 
 namespace polder::openssl {
 
+// Some hosts prefer P-384, which makes a handshake five times as dear.
+inline constexpr const char* kKeyExchanges = "X25519:P-256";
+
 struct Free {
   void operator()(BIO* bio) const { BIO_free(bio); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }

@@ -25,6 +25,7 @@ TlsContext::TlsContext(const Identity& identity)
   SSL_CTX* const context = context_.get();
   must(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION));
   must(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"));
+  must(SSL_CTX_set1_groups_list(context, openssl::kKeyExchanges));
   must(SSL_CTX_set_num_tickets(context, 0));
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);  // the peer has the authority already
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

@@ -49,10 +49,6 @@ class Meter : public Observer {
     if (const auto* said = std::get_if<input::WorkerSaid>(&input)) {
       const auto* send = std::get_if<from_worker::Send>(&said->message);
       if (send && send->position[kJobLevel].superstep >= until_) arrived_.insert(said->rank);
-    } else if (const auto* changed = std::get_if<input::StoreChanged>(&input)) {
-      phase_.store_bytes += changed->entry.value.size();
-    } else if (const auto* listed = std::get_if<input::StoreListed>(&input)) {
-      for (const StoreEntry& entry : listed->entries) phase_.store_bytes += entry.value.size();
     }
   }
 
@@ -63,19 +59,22 @@ class Meter : public Observer {
     }
   }
 
+  void on_store_letter(Agent& agent, const effect::Transmit& transmit) override {
+    count(agent, transmit);
+  }
+
+  void on_store_call(const store::Call& call) override {
+    ++phase_.store_requests;
+    phase_.largest_write_bytes = std::max(phase_.largest_write_bytes, size_of(call));
+  }
+
+  void on_store_reply(const store::Reply& reply) override {
+    for (const StoreEntry& entry : reply.entries) phase_.store_bytes += entry.value.size();
+  }
+
   void on_effect(Agent& agent, Effect& effect) override {
     if (const auto* transmit = std::get_if<effect::Transmit>(&effect)) {
-      const std::size_t from = agent.host().number;
-      const std::size_t to = world_.host_at(transmit->address).number;
-      traffic_[from].add(to, size_of(transmit->frame));
-      traffic_[to].add(from, size_of(transmit->frame));
-    } else if (const auto* transact = std::get_if<effect::Transact>(&effect)) {
-      ++phase_.store_requests;
-      std::uint64_t bytes = 0;
-      for (const auto& [key, value] : transact->transaction.put) bytes += key.size() + value.size();
-      phase_.largest_write_bytes = std::max(phase_.largest_write_bytes, bytes);
-    } else if (std::holds_alternative<effect::ListStore>(effect)) {
-      ++phase_.store_requests;
+      count(agent, *transmit);
     } else if (const auto* note = std::get_if<effect::Note>(&effect)) {
       ++notes_[note->kind];
     } else if (const auto* exit = std::get_if<effect::Exit>(&effect)) {
@@ -96,6 +95,13 @@ class Meter : public Observer {
     std::uint64_t bytes = 0;
     std::unordered_set<std::size_t> peers;
   };
+
+  void count(const Agent& sender, const effect::Transmit& transmit) {
+    const std::size_t from = sender.host().number;
+    const std::size_t to = world_.host_at(transmit.address).number;
+    traffic_[from].add(to, size_of(transmit.frame));
+    traffic_[to].add(from, size_of(transmit.frame));
+  }
 
   Load load(const std::function<std::uint64_t(const Traffic&)>& amount) const {
     std::vector<std::uint64_t> amounts;

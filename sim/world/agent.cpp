@@ -45,13 +45,20 @@ std::vector<Rank> Agent::ranks() const {
   return ranks;
 }
 
-bool Agent::keeps_store() const { return is_running() || world_.clock.now() < keeps_store_until_; }
+bool Agent::has_process() const { return is_alive() || world_.clock.now() < lingers_until_; }
 
 void Agent::after(Duration delay, Action action) {
   world_.clock.after(delay, [this, action = std::move(action)]() mutable {
     if (!is_alive()) return;
     if (paused_) return put_off_.push_back(std::move(action));
     action();
+  });
+}
+
+void Agent::after_even_if_exited(Duration delay, Action action) {
+  world_.clock.after(delay, [this, action = std::move(action)]() mutable {
+    if (is_alive() && paused_) return put_off_.push_back(std::move(action));
+    if (has_process()) action();
   });
 }
 
@@ -191,12 +198,16 @@ void Agent::carry_out(effect::TellWorker& tell) {
 }
 
 void Agent::carry_out(effect::Transact& transact) {
-  store_.transact(*this, std::move(transact.transaction));
+  store_.port_of(*this).transact(std::move(transact.transaction));
 }
 
-void Agent::carry_out(effect::ListStore& list) { store_.list(*this, std::move(list.prefix)); }
+void Agent::carry_out(effect::ListStore& list) { store_.port_of(*this).list(list.prefix); }
 
-void Agent::carry_out(effect::ChooseKeepers& choice) { store_.choose_keepers(choice.keepers); }
+void Agent::carry_out(effect::ChooseKeepers& choice) {
+  store_.choose_keepers(choice.keepers);
+  store_.port_of(*this).after(
+      0s, [block = std::move(choice.block)](store::StoreAccess& access) { access.set_block(block); });
+}
 
 void Agent::carry_out(effect::WriteFile& write) {
   use_disk([this, file = Disk::File{write.file, Holdings::release(std::move(write.image))}] {
@@ -255,7 +266,7 @@ void Agent::carry_out(effect::Exit& exit) {
   host_.refuses = true;
   host_.quarantine.note_exit(exit.sickness, !exit.ending, world_.clock.now());
   const bool hands_over = !exit.ending || exit.ending->outcome == Outcome::kUnknown;
-  keeps_store_until_ = world_.clock.now() + (hands_over ? kHandover : kLinger);
+  lingers_until_ = world_.clock.now() + (hands_over && store_.is_kept_by(*this) ? kHandover : kLinger);
   die();
 }
 

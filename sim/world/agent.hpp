@@ -29,10 +29,12 @@ class Agent {
   bool is_alive() const { return machine_ != nullptr; }
   bool is_running() const { return is_alive() && !paused_; }
   bool is_sound() const { return is_running() && !ailing; }
-  bool keeps_store() const;  // if it is a keeper
+  bool has_process() const;  // which lingers after an exit
+  bool keeps_store() const { return is_running() || (!is_alive() && has_process()); }  // if a keeper
 
   // Dropped if the agent has died by then, and put off while it is paused.
   void after(Duration delay, Action action);
+  void after_even_if_exited(Duration delay, Action action);  // for as long as it has a process
 
   void stir();  // takes a turn soon
   void post(Input input);
@@ -88,7 +90,7 @@ class Agent {
   std::vector<Action> put_off_;
   Time tick_due_;
   std::uint64_t ticks_ = 0;  // only the last one that was awaited counts
-  Time keeps_store_until_;
+  Time lingers_until_;
   bool turn_is_due_ = false;
   bool paused_ = false;
 };

@@ -12,6 +12,7 @@
 namespace polder::sim {
 
 class Agent;
+class StorePort;
 
 struct Disk {
   struct File {
@@ -66,6 +67,7 @@ struct Host {
   Ailment ailment{};
   Quarantine quarantine;
   Agent* agent = nullptr;  // while one runs
+  StorePort* store_port = nullptr;  // of the last agent
   bool refuses = false;    // without an agent, it refuses connections and is not merely silent
 };
 

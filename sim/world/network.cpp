@@ -87,7 +87,13 @@ Time Network::work_on_message(const Host& host) {
 }
 
 void Network::arrive(Agent& sender, Host& to, Frame frame) {
-  if (to.agent && world_.weather.message_cpu > Duration::zero()) {
+  const bool is_for_store = store::is_store_letter(frame);
+  if (is_for_store && to.store_port && to.store_port->agent().has_process()) {
+    to.store_port->after(work_on_message(to) - world_.clock.now(),
+                         [this, frame = std::move(frame)](store::StoreAccess& access) {
+                           access.receive(frame, world_.clock.now());
+                         });
+  } else if (to.agent && world_.weather.message_cpu > Duration::zero()) {
     to.agent->after(work_on_message(to) - world_.clock.now(),
                     [agent = to.agent, frame = std::move(frame)] { agent->receive(frame); });
   } else if (to.agent) {
@@ -95,6 +101,9 @@ void Network::arrive(Agent& sender, Host& to, Frame frame) {
   } else if (to.refuses && joins(sender.host(), to)) {
     sender.after(world_.weather.step_lane,
                  [&sender, &to] { sender.post(input::Refused{to.address}); });
+    sender.host().store_port->after(world_.weather.step_lane, [&to](store::StoreAccess& access) {
+      if (!to.store_port || !to.store_port->agent().has_process()) access.note_refused(to.address);
+    });
   }
 }
 

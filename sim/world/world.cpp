@@ -19,11 +19,12 @@ Host& World::add_host(std::string domain) {
   const std::size_t number = hosts.size();
   Host& host = hosts.emplace_back(number, fmt::format("h{}", number), std::move(domain));
   hosts_by_address_[host.address] = &host;
+  host_list.push_back(host.address);
   return host;
 }
 
 void World::begin_run() {
-  stores_.emplace_back(*this);
+  stores_.emplace_back(*this, StoreId{stores_.size() + 1});
   for (Observer* observer : observers) observer->on_run();
 }
 
@@ -48,8 +49,7 @@ Agent& World::boot(Host& host, bool founder, bool standby) {
   for (Observer* observer : observers) observer->on_boot(self);
   Agent& agent = agents.emplace_back(*this, host, store(), std::move(self));
   agents_by_id_[agent.member().id] = &agent;
-  if (founder) store().found(agent);
-  store().join(agent);
+  store().join(agent, founder);
   return agent;
 }
 

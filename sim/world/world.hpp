@@ -21,6 +21,9 @@ class Observer {
   virtual void on_input(Agent&, Input&) {}
   virtual void on_effect(Agent&, Effect&) {}
   virtual void on_turn(Agent&) {}  // after its last effect
+  virtual void on_store_letter(Agent&, const effect::Transmit&) {}
+  virtual void on_store_call(const store::Call&) {}  // these two between a keeper and its member
+  virtual void on_store_reply(const store::Reply&) {}
   virtual void on_commit(const StoreEntry&) {}
   virtual void on_death(Agent&) {}
   virtual void on_use_of_a_dead_disk(const Host&) {}
@@ -57,6 +60,7 @@ class World {
   WorkerMain worker_main;
   Network network{*this};
   std::deque<Host> hosts;
+  std::vector<std::string> host_list;  // that agents are given
   std::vector<Host> wrecks;  // crashed hosts, with their disks as they were
   std::optional<Disk> archive;
   std::deque<Agent> agents;

@@ -18,6 +18,7 @@
 #include "os/process/thread_time.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/seating.hpp"
+#include "protocol/store/store_letters.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {
@@ -105,7 +106,10 @@ void Driver::connect() {
           [this](std::string message) {
             perform(effect::Exit{Ending{Outcome::kRefused, std::move(message)}});
           },
-      .called = [this](CallingHost host) { self_.callers[host.id] = host.has_job_save; }};
+      .called = [this](CallingHost host) { self_.callers[host.id] = host.has_job_save; },
+      .transmit = [this](const std::string& address, Lane lane, Frame frame) {
+        perform(effect::Transmit{address, lane, std::move(frame)});
+      }};
 
   const HostPort address = parse_address(self_.member.address).value();
   const bool loopback = is_loopback(address.host);
@@ -119,8 +123,8 @@ void Driver::connect() {
           {loopback ? address.host : every_interface, address.port}, address.host, stripes},
       arena_,
       Network::Handlers{
-          .on_frame = [this](Frame frame) { on_input(input::Received{std::move(frame)}); },
-          .on_refused = [this](const std::string& peer) { on_input(input::Refused{peer}); },
+          .on_frame = std::bind_front(&Driver::on_frame, this),
+          .on_refused = std::bind_front(&Driver::on_refused, this),
           .on_flow = [this](const std::string& peer) { on_input(input::Flowing{peer}); }});
 
   if (const char* file = std::getenv(kNetworkFaultsVariable)) {
@@ -133,7 +137,7 @@ void Driver::connect() {
           : make_etcd_control(
                 loop_,
                 {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
-                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{}},
+                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{}, options_.hosts, options_.settings.shape.pod_count(), options_.ended_stores},
                 std::move(handlers));
 }
 
@@ -218,6 +222,16 @@ void Driver::on_joined(bool founder) {
                    std::bind_front(&Workers::table_of, &workers_));
   self_.causes.clear();
   advance();
+}
+
+void Driver::on_frame(Frame frame) {
+  if (store::is_store_letter(frame)) return control_->receive(frame);
+  on_input(input::Received{std::move(frame)});
+}
+
+void Driver::on_refused(const std::string& peer) {
+  control_->note_refused(peer);
+  on_input(input::Refused{peer});
 }
 
 void Driver::on_input(Input input) {
@@ -327,7 +341,7 @@ bool Driver::may_exit(Time now) const {
   // An overload can get two live keepers evicted, and the store must outlast both.
   const bool may_go_on = !ending_ || ending_->outcome == Outcome::kUnknown;
   const bool hands_over = may_go_on && (drain_was_asked_ || !signals().terminate);
-  Duration linger = kLinger;
+  Duration linger = control_->owes_news() ? kKeeperLinger : kLinger;
   if (control_->keeps_store()) linger = hands_over ? kKeeperHandover : kKeeperLinger;
   return now >= *exit_began_ + linger;
 }
@@ -407,6 +421,7 @@ void Driver::perform(effect::ListStore effect) {
 
 void Driver::perform(effect::ChooseKeepers effect) {
   store_examiner_.note_choice(std::ranges::count(effect.keepers, self_.member) > 0);
+  control_->choose_block(std::move(effect.block));
   control_->choose_keepers(std::move(effect.keepers));
 }
 

@@ -40,12 +40,18 @@ class Driver {
   std::uint64_t run_id() const;                              // only if it has a job
   Eviction eviction() const;                                 // if `run` gave no ending
   const std::string& sickness() const { return sickness_; }  // as in effect::Exit
+  StoreId store() const { return control_->store(); }  // only if it has a job
+  std::optional<JobId> job() const;  // if it has come to a run
+  std::uint64_t run_id() const;      // only if it has a job
+  Eviction eviction() const;         // if `run` gave no ending
 
  private:
   std::optional<std::string> find_hung_disk(Duration grace);
   [[noreturn]] void abandon_disk(const std::string& why);
   void connect();
   void on_joined(bool founder);
+  void on_frame(Frame frame);
+  void on_refused(const std::string& peer);
   void on_input(Input input);
   void advance_soon();
   void advance();

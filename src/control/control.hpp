@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "model/frame.hpp"
+#include "model/lane.hpp"
 #include "model/store.hpp"
 #include "protocol/messages/records.hpp"
 
@@ -31,6 +33,10 @@ struct ControlOptions {
   bool loopback_only = false;       // listen on self's address, not on every interface
   std::size_t machines = 1;         // that the job needs
   bool has_job_save = false;        // on its disk, so blank hosts that it calls wait for it
+
+  std::vector<std::string> hosts;  // as in store::block_of
+  std::size_t pods = 1;
+  std::set<StoreId> ended_stores;  // which it never joins
 };
 
 struct CallingHost {
@@ -55,6 +61,9 @@ struct ControlHandlers {
 
   // Optional. Before `joined`: that agent is looking for the store too.
   std::function<void(CallingHost)> called;
+
+  // Sends a frame to the agent at that address, for its Control::receive. It may be lost.
+  std::function<void(const std::string& address, Lane, Frame)> transmit;
 };
 
 // No call blocks. Destroying it kills this machine's etcd member at once and wipes its data.
@@ -68,6 +77,18 @@ class Control {
 
   // `listed` is not called if the listing fails.
   virtual void list(std::string prefix, std::function<void(std::vector<StoreEntry>)> listed) = 0;
+
+  // A frame for which store::is_store_letter holds, and a connection that was refused. Pass them on
+  // for as long as this lives, since other machines may reach the store through this one.
+  virtual void receive(const Frame& frame) = 0;
+  virtual void note_refused(const std::string& address) = 0;
+  // Whether one of those has yet to hear of a change.
+  virtual bool owes_news() const = 0;
+
+  // The machines through whose first three this one reaches the store, unless it is empty.
+  virtual void choose_block(std::vector<std::string> block) = 0;
+
+  virtual StoreId store() const = 0;  // once it has joined
 
   // Every agent is told the same list in the end. Empty lists are ignored.
   virtual void choose_keepers(std::vector<Member> keepers) = 0;

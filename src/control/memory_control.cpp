@@ -26,6 +26,11 @@ class MemoryControl final : public Control {
   }
 
   // There is no other machine to hand the store to, or to turn away.
+  void receive(const Frame&) override {}
+  void note_refused(const std::string&) override {}
+  bool owes_news() const override { return false; }
+  void choose_block(std::vector<std::string>) override {}
+  StoreId store() const override { return {}; }
   void choose_keepers(std::vector<Member>) override {}
   void close_to_newcomers() override {}
   bool keeps_store() const override { return false; }

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 
 #include "control/ports.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
-#include "protocol/messages/keys.hpp"
 
 namespace polder::control {
 namespace {
@@ -19,41 +19,8 @@ constexpr unsigned kStartsOfAnUnfitKeeper = 3;
 constexpr Duration kCallLimit = 2s;
 constexpr Duration kSearchInterval = 1s;
 
-// See journal/scale.md. Keepers with two cores have served 200 machines without any.
-Duration slack_for(std::size_t machines) {
-  constexpr std::size_t kServedAtOnce = 256;
-  return 30ms * (std::clamp(machines, kServedAtOnce, 5 * kServedAtOnce) - kServedAtOnce);
-}
-
 unsigned overload_for(const ControlOptions& options) {
   return options.loopback_only ? overload_by_agents(options.machines) : 1;
-}
-
-Duration rush_for(const ControlOptions& options) {
-  return rush_time(options.machines) * overload_for(options) + slack_for(options.machines) / 8;
-}
-
-ControlOptions completed(ControlOptions options) {
-  if (options.join.empty() || options.join.size() > kMaxJoinHosts) {
-    throw UsageError(fmt::format("--join takes 1 to {} hosts, not {}. Three is usual.",
-                                 kMaxJoinHosts, options.join.size()));
-  }
-  for (auto& address : options.join) address = complete_address(address);
-  for (auto& address : options.hints) address = complete_address(address);
-  for (const auto& address : options.join) {
-    if (std::ranges::count(options.join, address) > 1) {
-      throw UsageError(fmt::format("--join names {} twice. Name each host once.", address));
-    }
-  }
-  const auto is_local = [](const std::string& address) { return is_loopback(host_of(address)); };
-  if (std::ranges::any_of(options.join, is_local) && !std::ranges::all_of(options.join, is_local)) {
-    throw UsageError(fmt::format(
-        "--join names {}, which is another machine on each host. Give that host's own name.",
-        *std::ranges::find_if(options.join, is_local)));
-  }
-  options.self.address = complete_address(options.self.address);
-  options.directory = std::filesystem::absolute(options.directory / "control");
-  return options;
 }
 
 std::string listen_address(const ControlOptions& options) {
@@ -77,8 +44,32 @@ asio::ip::tcp::acceptor claim_ports(asio::io_context& loop, const std::string& a
 
 }  // namespace
 
-Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers handlers)
-    : options_(completed(std::move(options))),
+ControlOptions completed(ControlOptions options) {
+  if (options.join.empty() || options.join.size() > kMaxJoinHosts) {
+    throw UsageError(fmt::format("--join takes 1 to {} hosts, not {}. Three is usual.",
+                                 kMaxJoinHosts, options.join.size()));
+  }
+  for (auto& address : options.join) address = complete_address(address);
+  for (auto& address : options.hints) address = complete_address(address);
+  for (auto& address : options.hosts) address = complete_address(address);
+  for (const auto& address : options.join) {
+    if (std::ranges::count(options.join, address) > 1) {
+      throw UsageError(fmt::format("--join names {} twice. Name each host once.", address));
+    }
+  }
+  const auto is_local = [](const std::string& address) { return is_loopback(host_of(address)); };
+  if (std::ranges::any_of(options.join, is_local) && !std::ranges::all_of(options.join, is_local)) {
+    throw UsageError(fmt::format(
+        "--join names {}, which is another machine on each host. Give that host's own name.",
+        *std::ranges::find_if(options.join, is_local)));
+  }
+  options.self.address = complete_address(options.self.address);
+  options.directory = std::filesystem::absolute(options.directory / "control");
+  return options;
+}
+
+Session::Session(asio::io_context& loop, ControlOptions options, Handlers handlers)
+    : options_(std::move(options)),
       handlers_(std::move(handlers)),
       own_{.machine = options_.self.id,
            .address = options_.self.address,
@@ -86,43 +77,42 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
       port_(claim_ports(loop, listen_address(options_))),
       identity_(write_identity(JobKey::load(options_.key_file).issue({host_of(own_.address)}),
                                options_.directory / "tls")),
-      http_(loop, identity_, slack_for(options_.machines)),
+      http_(loop, identity_),
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
-                      options_.directory / "etcd", identity_, rush_for(options_),
-                      overload_for(options_), [this] { tell_of_ended_member(); }}),
+                      options_.directory / "etcd", identity_,
+                      overload_for(options_), [this](StoreId store) { watch_member(store); }, [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
-  finder_.emplace(http_, greeter_, keeper_, own_, options_.join,
+  asio::post(loop, [this, &loop] {
+    const auto is_own = [&](const auto& address) { return leads_to(loop, address, own_.address); };
+    if (std::ranges::any_of(options_.join, is_own)) search();
+  });
+}
+
+void Session::search() {
+  if (finder_ || joined()) return;
+  handlers_.searching();
+  finder_.emplace(http_, greeter_, keeper_, own_, options_.join, options_.ended_stores,
                   StoreFinder::Handlers{[this](const auto& location) { try_store(location); },
                                         handlers_.waiting, handlers_.failed});
   for (const auto& address : address_book_.addresses()) finder_->ask(address);
   for (const auto& address : options_.hints) finder_->ask(address);
 }
 
-void Session::transact(const Transaction& transaction, std::function<void(bool)> answered) {
-  if (!joined()) return;
-  client_->transact(transaction, [this, answered = std::move(answered)](bool applied) {
-    // Whoever expected wrongly may have missed news, as on links that a cut has stalled.
-    if (!applied) watch_->catch_up();
-    answered(applied);
-  });
+void Session::watch_member(StoreId store) {
+  const auto lost = [this] {
+    handlers_.member.lost();
+    if (!keeper_.running()) watch_->give_up();
+  };
+  handlers_.member.lost();
+  client_.emplace(http_, own_.address, store, handlers_.replied);
+  watch_.emplace(http_, own_.address, store, MemberWatch::Handlers{handlers_.member.heard, lost});
 }
 
-void Session::list(const std::string& prefix, std::function<void(std::vector<StoreEntry>)> listed) {
-  if (!joined()) return;
-  const auto replied = [this, listed = std::move(listed)](const std::optional<Json>& reply) {
-    if (!reply) return;
-    std::vector<StoreEntry> entries;
-    for (auto& [entry, revision] : client_->gateway().listed(*reply)) {
-      if (entry.key != kKeeperListKey && !entry.key.starts_with(kSlotPrefix)) {
-        entries.push_back(std::move(entry));
-      }
-    }
-    listed(std::move(entries));
-  };
-  client_->read(client_->gateway().list(prefix), replied);
+void Session::call_member(std::vector<store::Call> calls) {
+  if (keeper_.running()) client_.value().call(std::move(calls));
 }
 
 void Session::choose_keepers(std::vector<Member> keepers) {
@@ -137,60 +127,50 @@ bool Session::is_healed() const {
                                      &Member::address);
 }
 
-bool Session::is_down() const { return guard_ && (guard_->lacks_quorum() || watch_->is_lost()); }
-
 void Session::close_to_newcomers() {
   if (joined()) own_.phase = Phase::kClosed;
 }
 
 void Session::try_store(const std::optional<Location>& location) {
-  if (location && client_ && client_->location().store == location->store) {
-    return adopt(location->keeper_list);
-  }
-  watch_.reset();
-  client_.reset();
-  if (!location) return;
-  client_.emplace(http_, own_.machine, *location, rush_for(options_));
-  // Machine ids are random, so this spreads the crowd evenly.
-  const Duration turn = kTurnOfOneCaller * (index(own_.machine) % (finder_->crowd() + 1));
-  watch_.emplace(*client_, turn,
-                 StoreWatch::Handlers{[this] { join(); },
-                                      [this](StoreEntry entry) { take_change(std::move(entry)); },
-                                      [this] { search_again(); }});
+  const Location next = location.value_or(Location{});
+  if (next.store == tried_.store && next.keeper_list.version <= tried_.keeper_list.version) return;
+  tried_ = next;
+  handlers_.located(next);
 }
 
-void Session::join() {
+bool Session::join(const Location& location) {
   finder_.reset();
+  if (own_.proposal && own_.proposal->store != location.store) {
+    own_.proposal.reset();
+    keeper_.stop();
+  }
+  own_.location = tried_.store == location.store ? tried_ : location;
   own_.phase = Phase::kRunning;
   obey_keeper_list();
   healer_.emplace(http_, greeter_, keeper_, own_.address, own_.location->store);
   healer_->choose(wanted_);
   guard_.emplace(http_, keeper_, own_.address, own_.location->keeper_list);
   call_on_join_hosts();
-  handlers_.joined(own_.proposal && std::ranges::count(own_.proposal->founders, own_.address) > 0);
-}
-
-void Session::take_change(StoreEntry entry) {
-  if (entry.key == kKeeperListKey) return adopt(read_keeper_list(entry));
-  handlers_.changed(std::move(entry));
+  return own_.proposal && std::ranges::count(own_.proposal->founders, own_.address) > 0;
 }
 
 void Session::take_greeting(const Greeting& greeting) {
-  if (finder_ && !greeting.location && handlers_.called)
-    handlers_.called({greeting.machine, greeting.has_job_save});
+  search();  // it may be a join host, by a name that it does not know for its own
+  if (!joined() && !greeting.location) handlers_.called({greeting.machine, greeting.has_job_save});
   if (!greeting.location) return;
   if (finder_) return finder_->ask(greeting.address);
-  if (greeting.location->store == own_.location->store) adopt(greeting.location->keeper_list);
+  if (joined() && greeting.location->store == own_.location->store)
+    adopt(greeting.location->keeper_list);
 }
 
 void Session::adopt(const KeeperList& keeper_list) {
-  if (!client_->adopt(keeper_list) || !joined()) return;
+  if (keeper_list.version <= own_.location->keeper_list.version) return;
+  own_.location->keeper_list = keeper_list;
   obey_keeper_list();
-  watch_->follow_keeper_list();
 }
 
 void Session::obey_keeper_list() {
-  own_.location = client_->location();
+  handlers_.located(*own_.location);
   keeper_.follow(own_.location->store, own_.location->keeper_list);
   if (std::ranges::count(own_.location->keeper_list.voters, own_.address) > 0) failed_starts_ = 0;
   address_book_.remember(own_.location->keeper_list.voters);
@@ -204,16 +184,14 @@ void Session::tell_of_ended_member() {
   if (std::ranges::count(wanted_, own_.address, &Member::address) == 0) return;
   const std::string reason =
       fmt::format("{} cannot keep the control store: {}", options_.self.name, keeper_.complaint());
-  if (handlers_.waiting) handlers_.waiting(reason);
-  if (++failed_starts_ < kStartsOfAnUnfitKeeper) return;
-  const std::string key = keys::unfit(own_.machine);
-  transact({.expect = {{key, 0}}, .put = {{key, reason}}}, [](bool) {});
+  handlers_.waiting(reason);
+  if (++failed_starts_ >= kStartsOfAnUnfitKeeper) handlers_.unfit(reason);
 }
 
 void Session::call_on(const std::string& address) {
   if (address == own_.address || calls_.contains(address)) return;
   calls_[address] =
-      greeter_.greet(address, kCallLimit + http_.slack(), [this, address](Greeter::Answer answer) {
+      greeter_.greet(address, kCallLimit, [this, address](Greeter::Answer answer) {
         calls_.erase(address);
         if (answer.greeting) take_greeting(*answer.greeting);
       });
@@ -229,8 +207,7 @@ void Session::call_on_join_hosts() {
 
 // The keepers may all have changed while this machine was frozen or cut off.
 void Session::search_again() {
-  if (http_.slack() > Duration::zero() && !watch_->is_lost()) return;  // they may only be busy
-  if (now() < last_search_ + kSearchInterval + http_.slack()) return;
+  if (now() < last_search_ + kSearchInterval) return;
   last_search_ = now();
   for (const auto& address : options_.join) call_on(address);
   for (const auto& address : address_book_.addresses()) call_on(address);

@@ -100,7 +100,7 @@ class Machine::Parts {
   std::optional<PodMember> pod_member_;
   std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
   std::map<Pod, PodView> early_views_;                // that came before the plan
-  std::vector<Member> keepers_;
+  effect::ChooseKeepers keepers_;  // as last chosen
   std::set<MachineId> unfit_keepers_;  // also those that came before the plan
   MachineId root_{};
 
@@ -386,9 +386,10 @@ void Machine::Parts::take_seat() {
 
 void Machine::Parts::choose_keepers() {
   context_.roster->set_unfit_keepers(unfit_keepers_);
-  if (std::vector<Member> keepers = context_.roster->keepers(); keepers != keepers_) {
-    keepers_ = std::move(keepers);
-    context_.emit(effect::ChooseKeepers{keepers_});
+  effect::ChooseKeepers choice{context_.roster->keepers(), applicant_.block()};
+  if (choice.keepers != keepers_.keepers || choice.block != keepers_.block) {
+    keepers_ = choice;
+    context_.emit(std::move(choice));
   }
   // A new root must learn of the spares.
   const MachineId root = context_.roster->leader(Pod{0}).id;
@@ -403,6 +404,7 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
     install(news.pod, std::move(news.view));
   }
   if (context_.directory.is_spare() && !was_spare) applicant_.hurry();
+  if (context_.roster && !pod_member_) choose_keepers();
   take_seat();
 }
 

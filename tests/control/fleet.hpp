@@ -13,10 +13,30 @@
 #include "control/client/gateway.hpp"
 #include "control/control.hpp"
 #include "control/ports.hpp"
+#include "os/net/network.hpp"
 
 namespace polder::control {
 
 using namespace std::chrono_literals;
+
+// A control with the links that its agent would give it.
+class LinkedControl {
+ public:
+  LinkedControl(asio::io_context& loop, const ControlOptions& options, ControlHandlers handlers)
+      : network_(loop, JobKey::load(options.key_file), {parse_address(options.self.address).value()},
+                 heap(),
+                 {[this](const Frame& frame) { control_->receive(frame); },
+                  [this](const std::string& address) { control_->note_refused(address); }}) {
+    handlers.transmit = std::bind_front(&Network::send, &network_);
+    control_ = make_etcd_control(loop, options, std::move(handlers));
+  }
+
+  Control* get() const { return control_.get(); }
+
+ private:
+  Network network_;
+  std::unique_ptr<Control> control_;
+};
 
 // Machines are numbered, and the first three are the join hosts.
 class Fleet : public testing::Test {
@@ -25,7 +45,7 @@ class Fleet : public testing::Test {
 
   struct Agent {
     Member member;
-    std::unique_ptr<Control> control;
+    std::shared_ptr<Control> control;
     std::optional<bool> founder;  // once it has joined
     std::map<std::string, StoreEntry> heard;
     std::string waiting;
@@ -59,13 +79,14 @@ class Fleet : public testing::Test {
   void launch(int machine, const ControlOptions& options) {
     Agent& agent = agents_[machine];
     agent.member = options.self;
-    agent.control = make_etcd_control(
+    const auto linked = std::make_shared<LinkedControl>(
         loop_, options,
-        {[&agent](bool founder) { agent.founder = founder; },
+        ControlHandlers{[&agent](bool founder) { agent.founder = founder; },
          [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
          [&agent](const std::string& reason) { agent.waiting = reason; },
          [&agent](const std::string& message) { agent.failure = message; },
          [&agent](CallingHost host) { agent.callers[host.id] = host.has_job_save; }});
+    agent.control = {linked, linked->get()};
   }
 
   void await_joined() {

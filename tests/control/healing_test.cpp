@@ -37,16 +37,6 @@ TEST_F(Healing, AWantedVoterGetsTimeAndAnUnwantedOneDoesNot) {
   expect(Kind::kRemove, "c");
 }
 
-TEST_F(Healing, ALargeFleetWaitsLongForAVoterThatMayOnlyBeBusy) {
-  state_.slack = 7s;
-  state_.members[2].silent_for = 50s;
-  expect_nothing();
-  state_.members[2].refused = true;
-  expect(Kind::kRemove, "c");
-  state_.members[2] = {EtcdMemberId{3}, "c", false, 1min};
-  expect(Kind::kRemove, "c");
-}
-
 TEST_F(Healing, NothingChangesWithoutALiveQuorum) {
   state_.members[1].silent_for = state_.members[2].silent_for = 1min;
   expect_nothing();

@@ -1,4 +1,3 @@
-#include "control/session.hpp"
 #include "fleet.hpp"
 
 namespace polder::control {
@@ -119,16 +118,16 @@ TEST_F(Keepers, AreReplacedInTurnByMachinesThatComeBackWiped) {
   step(0);
 }
 
-// An agent that runs only while the test turns its loop. Its etcd member runs all the time.
+// An agent whose links and calls run only while the test turns its loop. Its member runs all the time.
 struct Sleeper {
   explicit Sleeper(const ControlOptions& options)
-      : session(loop, options,
+      : control(loop, options,
                 {[this](bool) { joined = true; },
                  [this](const StoreEntry& entry) { heard = entry.version; }, [](auto) {},
                  [](auto) {}}) {}
 
   asio::io_context loop;
-  Session session;
+  LinkedControl control;
   bool joined = false;
   std::uint64_t heard = 0;
 };

@@ -1,10 +1,16 @@
-#include "control/client/store_watch.hpp"
+#include "control/client/member_client.hpp"
+#include "control/client/member_watch.hpp"
 #include "control/discovery/greeter.hpp"
 #include "fleet.hpp"
 #include "slow_server.hpp"
 
 namespace polder::control {
 namespace {
+
+store::Call creation(std::uint64_t caller, const std::string& key) {
+  return {store::CallId{caller},
+          store::Write{{MachineId{caller}, 0, 1}, {.expect = {{key, 0}}, .put = {{key, "x"}}}}};
+}
 
 class Store : public Fleet {
  protected:
@@ -39,25 +45,6 @@ class Store : public Fleet {
     await("a greeting", [&] { return answer.has_value(); });
     return answer->greeting.value().location.value();
   }
-
-  // Addresses that take connections and never answer.
-  std::vector<std::string> silent_keepers(int count) {
-    std::vector<std::string> addresses;
-    for (int machine = 10; machine < 10 + count; ++machine) {
-      silent_.push_back(listen_on(loop_, address(machine), Service::kEtcdClients));
-      addresses.push_back(address(machine));
-    }
-    return addresses;
-  }
-
-  bool is_answered(StoreClient& client) {
-    std::optional<bool> answered;
-    client.read(client.gateway().list("key"), [&](auto reply) { answered = reply.has_value(); });
-    await("the end of a call", [&] { return answered.has_value(); });
-    return *answered;
-  }
-
-  std::vector<asio::ip::tcp::acceptor> silent_;
 };
 
 TEST_F(Store, KeepsItsRulesInMemory) {
@@ -101,9 +88,9 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   choose({0, 1, 2});
   const Gateway gateway(locate().store);
   const auto send = [&](const Transaction& transaction, std::uint64_t sequence) {
-    const Ticket ticket{"slot", sequence};
-    const auto reply = ask_etcd(0, "/v3/kv/txn", gateway.transaction_once(transaction, ticket));
-    return Gateway::outcome(reply.value(), ticket);
+    const std::vector<store::Call> calls{{{}, store::Write{{MachineId{1}, 0, sequence}, transaction}}};
+    const auto replies = gateway.replies(calls, ask_etcd(0, "/v3/kv/txn", gateway.batch(calls)).value());
+    return replies.empty() ? std::nullopt : std::optional(replies.front().applied);
   };
   const Transaction create{.expect = {{"key", 0}}, .put = {{"key", "x"}}};
   EXPECT_EQ(send(create, 1), true);
@@ -116,95 +103,87 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
 }
 
 TEST_F(Store, CallsOpenNoSecondConnectionWhileTheFirstAwaitsItsHandshake) {
-  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = silent_keepers(1)}});
-  for (int second = 0; second < 7; ++second) {
-    client.read(client.gateway().list(std::to_string(second)), [](const auto&) {});
-    client.transact({.put = {{"key", std::to_string(second)}}}, [](bool) {});
-    loop_.run_for(1s);
+  auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
+  MemberClient client(http(), address(0), StoreId{1}, [](const auto&) {});
+  for (std::uint64_t caller = 1; caller < 5; ++caller) {
+    client.call({creation(caller, "key"), {store::CallId{10 + caller}, store::Listing{"key"}}});
+    loop_.run_for(300ms);
   }
-  silent_.front().non_blocking(true);
+  silent.non_blocking(true);
   int count = 0;
-  for (std::error_code none_left; silent_.front().accept(none_left).is_open();) ++count;
+  for (std::error_code none_left; silent.accept(none_left).is_open();) ++count;
   EXPECT_EQ(count, 1);
 }
 
-TEST_F(Store, ACallAfterAnUnansweredOneSendsAtMostOneCopyASecond) {
-  SlowServer keeper(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
-  keeper.answer = "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n";
-  keeper.delay = 0s;
-  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
-  ASSERT_FALSE(is_answered(client));
-  EXPECT_GT(std::exchange(keeper.requests, 0), 1);
-  ASSERT_FALSE(is_answered(client));
-  EXPECT_LE(keeper.requests, 6);
-}
-
-TEST_F(Store, AKeeperThatIsSlowGetsEachReadOnceAndFewCopiesOfATransaction) {
-  SlowServer keeper(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
-  keeper.delay = 6s;
-  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
-  EXPECT_TRUE(is_answered(client));
-  EXPECT_EQ(std::exchange(keeper.requests, 0), 1);
-
-  keeper.delay = 1h;
-  loop_.run_for(3s);  // so that it has forgotten the lag
-  for (int repeats = 0; repeats < 50; ++repeats) {
-    client.transact({.put = {{"key", "x"}}}, [](bool) {});
+TEST_F(Store, AMemberThatIsSlowGetsFewCopiesOfACall) {
+  SlowServer member(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
+  member.delay = 1h;
+  MemberClient client(http(), address(0), StoreId{1}, [](const auto&) {});
+  const Time end = now() + 5s;
+  while (now() < end) {
+    client.call({creation(1, "key")});
     loop_.run_for(100ms);
   }
-  EXPECT_GT(keeper.requests, 1);
-  EXPECT_LE(keeper.requests, 6);
+  EXPECT_GT(member.requests, 1);
+  EXPECT_LE(member.requests, 6);
 }
 
-// With this many silent keepers, a call ends before hedging has come round to the live one again.
-TEST_F(Store, CallsThatDiedWithTheLeaderGoAgainToAKeeperThatTellsOfTheNext) {
+TEST_F(Store, CallsShareRequestsAndEachRaceAmongThemHasOneWinner) {
   start({0, 1, 2});
   choose({0, 1, 2});
-  Location location = locate();
-  const int old_leader = leader({0, 1, 2});
-  auto& voters = location.keeper_list.voters = silent_keepers(12);
-  voters.insert(voters.begin(), address((old_leader + 1) % 3));
-  StoreClient client(http(), MachineId{0}, location);
-  ASSERT_TRUE(is_answered(client));
-
-  signal_etcd(old_leader, SIGSTOP);
-  bool applied = false;
-  client.transact({.expect = {{"key", 0}}, .put = {{"key", "x"}}}, [&](bool is) { applied = is; });
-  ASSERT_TRUE(is_answered(client));
-  await("the transaction", [&] { return applied; });
+  const auto revision = [&] {
+    return number(ask_etcd(0, "/v3/maintenance/status").value().at("header"), "revision");
+  };
+  const std::uint64_t before = revision();
+  std::map<store::CallId, bool> outcomes;
+  MemberClient client(http(), address(0), locate().store, [&](const auto& replies) {
+    for (const store::Reply& reply : replies) outcomes[reply.id] = reply.applied;
+  });
+  std::vector<store::Call> calls;
+  for (std::uint64_t caller = 0; caller < 200; ++caller) {
+    calls.push_back(creation(caller, fmt::format("key/{}", caller / 2)));
+  }
+  client.call(calls);
+  await("the replies", [&] { return outcomes.size() == calls.size(); });
+  for (const auto& [id, applied] : outcomes) EXPECT_NE(applied, outcomes.at(store::CallId{index(id) ^ 1}));
+  EXPECT_EQ(list(1, "key/").size(), 100);
+  EXPECT_LE(revision() - before, 4);
 }
 
-// At one copy a second, the call would end before it has come to the live keeper.
-TEST_F(Store, ASlowCallLongAgoDoesNotSlowTheSearchForALiveKeeper) {
+TEST_F(Store, AWriteThatDiedWithTheLeaderIsRepeated) {
   start({0, 1, 2});
-  Location location = locate();
-  location.keeper_list.voters = silent_keepers(5);
-  StoreClient client(http(), MachineId{0}, location);
-  Timer hang_up(loop_);
-  hang_up.start(5s, [this] { silent_.clear(); });
-  ASSERT_FALSE(is_answered(client));
+  choose({0, 1, 2});
+  const int old_leader = leader({0, 1, 2});
+  signal_etcd(old_leader, SIGSTOP);
+  step((old_leader + 1) % 3);
+}
 
-  loop_.run_for(3s);
-  location.keeper_list.voters = silent_keepers(5);
-  location.keeper_list.voters.push_back(address(0));
-  ++location.keeper_list.version;
-  client.adopt(location.keeper_list);
-  EXPECT_TRUE(is_answered(client));
+TEST_F(Store, AMachineBehindEnvoysNeedsNoJoinHostAndCanBecomeAKeeper) {
+  for (int machine = 0; machine < 5; ++machine) {
+    ControlOptions given = options(machine);
+    for (int host = 0; host < 5; ++host) given.hosts.push_back(address(host));
+    if (machine == 4) given.join = {address(20)};
+    launch(machine, given);
+  }
+  await_joined();
+  step(4);
+  choose({2, 3, 4});
+  step(0);
 }
 
 TEST_F(Store, AWatchThatFellBehindACompactionGetsTheNewest) {
   start({0, 1, 2});
   const Location location = locate();
 
-  // The watch's own loop stands still between its first listing and the opening of its streams.
+  // The watch's own loop stands still between its first listing and the opening of its stream.
   asio::io_context slow;
   HttpClient slow_http(slow, write_identity(JobKey::load(root_ / "key").issue(), root_ / "slow"));
-  StoreClient client(slow_http, MachineId{1}, location);
   std::map<std::string, std::uint64_t> heard;
-  const StoreWatch watch(
-      client, 0s,
-      {[&] { slow.stop(); }, [&](const StoreEntry& entry) { heard[entry.key] = entry.version; },
-       [] {}});
+  const auto hear = [&](const MemberNews& news) {
+    if (heard.emplace("job/step", 0).second) slow.stop();
+    for (const auto& [entry, revision] : news.changes) heard[entry.key] = entry.version;
+  };
+  const MemberWatch watch(slow_http, address(0), location.store, {hear, [] {}});
   slow.run();
   for (int count = 0; count < 5; ++count) step(0);
   const Json header = ask_etcd(0, "/v3/maintenance/status").value().at("header");

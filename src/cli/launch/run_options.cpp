@@ -5,6 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include <fstream>
+#include <iterator>
 #include "agent/host.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
@@ -120,6 +122,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--domain", options.domain, "Its failure domain (default: its address)")
       ->type_name("NAME");
   app.add_option("--name", options.name, "In messages (default: its host name)")->type_name("NAME");
+  app.add_option("--peers", options.peer_file, "Every machine's address, one a line. For large jobs")
+      ->check(CLI::ExistingFile);
   app.add_flag("--standby", options.standby, "Be a spare if the job can do without it");
 
   app.option_defaults()->group("");
@@ -319,6 +323,7 @@ AgentOptions agent_options_of(const RunOptions& options) {
   if (member.name.empty()) {
     member.name = options.port ? fmt::format("{}:{}", host_name(), *options.port) : host_name();
   }
+  std::ifstream peers(options.peer_file);
   return {settings,
           options.program,
           member,
@@ -329,7 +334,9 @@ AgentOptions agent_options_of(const RunOptions& options) {
           options.directory,
           options.job_directory,
           options.resume_attempts,
-          options.archive};
+          options.archive,
+          false,
+          std::vector(std::istream_iterator<std::string>(peers), {})};
 }
 
 std::vector<std::string> flags_for(const Settings& settings) {

@@ -67,6 +67,7 @@ struct RunOptions {
   // From a launcher to its agents.
   std::optional<std::filesystem::path> job_directory;
   std::vector<std::string> hints;
+  std::filesystem::path peer_file;
   bool lone = false;
   bool crowded = false;
   unsigned overload = 1;

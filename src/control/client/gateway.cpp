@@ -10,6 +10,7 @@
 namespace polder::control {
 namespace {
 
+constexpr const char* kSlotPrefix = ".once/";
 constexpr char kApplied = '+';
 constexpr char kRefused = '-';
 
@@ -30,7 +31,7 @@ std::string from_base64(std::string text) {
 }
 
 // Of fixed width, as etcd compares values as text.
-std::string stamp(const Ticket& ticket) { return fmt::format("{:016x}", ticket.sequence); }
+std::string stamp(const store::Ticket& ticket) { return fmt::format("{:016x}", ticket.sequence); }
 
 // The gateway leaves out an empty list.
 const Json& elements(const Json& object, const char* field) {
@@ -38,7 +39,19 @@ const Json& elements(const Json& object, const char* field) {
   return object.contains(field) ? object.at(field) : kNone;
 }
 
+std::optional<bool> outcome(const Json& once, const store::Ticket& ticket) {
+  const Json& response = once.at("responses").at(0);
+  if (!once.value("succeeded", false)) return response.at("response_txn").value("succeeded", false);
+  const std::string noted = from_base64(response.at("response_range").at("kvs").at(0).at("value"));
+  if (!noted.starts_with(stamp(ticket))) return std::nullopt;
+  return noted.back() == kApplied;
+}
+
 }  // namespace
+
+std::string slot_of(const store::Ticket& ticket) {
+  return fmt::format("{}{:016x}/{}", kSlotPrefix, index(ticket.caller), ticket.slot);
+}
 
 Gateway::Gateway(StoreId store) : root_(fmt::format("{:016x}/", index(store))) {}
 
@@ -59,30 +72,54 @@ Json Gateway::transaction(const Transaction& transaction) const {
   return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 
-Json Gateway::transaction_once(const Transaction& transaction, const Ticket& ticket) const {
+Json Gateway::transaction_once(const store::Write& write) const {
+  const auto& [ticket, transaction] = write;
+  const std::string slot = slot_of(ticket);
   Json inner = this->transaction(transaction);
-  inner["success"].push_back(put(ticket.slot, stamp(ticket) + kApplied));
-  inner["failure"].push_back(put(ticket.slot, stamp(ticket) + kRefused));
+  inner["success"].push_back(put(slot, stamp(ticket) + kApplied));
+  inner["failure"].push_back(put(slot, stamp(ticket) + kRefused));
 
   // A comparison of values is false for an absent key, as a fresh slot needs.
-  Json used = get(ticket.slot);
+  Json used = get(slot);
   used.update({{"target", "VALUE"}, {"result", "GREATER"}, {"value", to_base64(stamp(ticket))}});
 
   Json outer;
   outer["compare"].push_back(std::move(used));
-  outer["success"].push_back({{"request_range", get(ticket.slot)}});
+  outer["success"].push_back({{"request_range", get(slot)}});
   outer["failure"].push_back({{"request_txn", std::move(inner)}});
   return outer;
 }
 
-std::optional<bool> Gateway::outcome(const Json& reply, const Ticket& ticket) {
-  const Json& response = reply.at("responses").at(0);
-  if (!reply.value("succeeded", false)) {
-    return response.at("response_txn").value("succeeded", false);
+Json Gateway::batch(const std::vector<store::Call>& calls) const {
+  Json operations = Json::array();
+  for (const store::Call& call : calls) {
+    if (const auto* write = std::get_if<store::Write>(&call.request)) {
+      operations.push_back({{"request_txn", transaction_once(*write)}});
+    } else {
+      operations.push_back({{"request_range", range(std::get<store::Listing>(call.request).prefix)}});
+    }
   }
-  const std::string noted = from_base64(response.at("response_range").at("kvs").at(0).at("value"));
-  if (!noted.starts_with(stamp(ticket))) return std::nullopt;
-  return noted.back() == kApplied;
+  return {{"success", std::move(operations)}};
+}
+
+std::vector<store::Reply> Gateway::replies(const std::vector<store::Call>& calls,
+                                           const Json& reply) const {
+  std::vector<store::Reply> replies;
+  for (std::size_t place = 0; place < calls.size(); ++place) {
+    const auto& [id, request] = calls[place];
+    const Json& response = reply.at("responses").at(place);
+    if (const auto* write = std::get_if<store::Write>(&request)) {
+      if (const auto applied = outcome(response.at("response_txn"), write->ticket))
+        replies.push_back({id, *applied});
+      continue;
+    }
+    replies.push_back({id});
+    for (auto& [entry, revision] : listed(response.at("response_range"))) {
+      if (entry.key != kKeeperListKey && !entry.key.starts_with(kSlotPrefix))
+        replies.back().entries.push_back(std::move(entry));
+    }
+  }
+  return replies;
 }
 
 Json Gateway::get(const std::string& key) const { return {{"key", to_base64(root_ + key)}}; }
@@ -93,8 +130,8 @@ Json Gateway::list(const std::string& prefix, Revision changed_after) const {
   return request;
 }
 
-std::vector<Change> Gateway::listed(const Json& reply) const {
-  std::vector<Change> changes;
+std::vector<store::Change> Gateway::listed(const Json& reply) const {
+  std::vector<store::Change> changes;
   for (const Json& pair : elements(reply, "kvs")) changes.push_back(change(pair));
   return changes;
 }
@@ -105,8 +142,8 @@ Json Gateway::watch(Revision after) const {
   return {{"create_request", std::move(request)}};
 }
 
-std::vector<Change> Gateway::watched(const Json& reply) const {
-  std::vector<Change> changes;
+std::vector<store::Change> Gateway::watched(const Json& reply) const {
+  std::vector<store::Change> changes;
   for (const Json& event : elements(reply, "events")) {
     if (event.value("type", "PUT") == "PUT") changes.push_back(change(event.at("kv")));
   }
@@ -128,7 +165,7 @@ Json Gateway::put(const std::string& key, const std::string& value) const {
   return {{"request_put", std::move(request)}};
 }
 
-Change Gateway::change(const Json& pair) const {
+store::Change Gateway::change(const Json& pair) const {
   return {{from_base64(pair.at("key")).substr(root_.size()), from_base64(pair.value("value", "")),
            number(pair, "version")},
           number<Revision>(pair, "mod_revision")};

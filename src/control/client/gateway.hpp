@@ -6,32 +6,18 @@
 
 #include "control/client/http_client.hpp"
 #include "control/discovery/greeting.hpp"
-#include "model/store.hpp"
+#include "protocol/store/store_letters.hpp"
 
 namespace polder::control {
 
 using Json = nlohmann::json;
-
-// Counts all changes to a store.
-enum class Revision : std::uint64_t {};
+using store::Revision;
 
 // The keeper list sits at the watched prefix itself, which is no key of the protocol's.
 inline constexpr const char* kKeeperListKey = kWatchedPrefix;
 
-inline constexpr const char* kSlotPrefix = ".once/";
-
-// Makes a transaction safe to send many times. A slot is a key that holds the sequence number and
-// the outcome of the last transaction to use it, and a copy that finds its own number there, or a
-// later one, does nothing.
-struct Ticket {
-  std::string slot;
-  std::uint64_t sequence = 0;
-};
-
-struct Change {
-  StoreEntry entry;
-  Revision revision{};
-};
+// The key that holds the sequence number and the outcome of the last transaction in that slot.
+std::string slot_of(const store::Ticket& ticket);
 
 // Builds requests and reads replies. Keys are prefixed with the store's id, so that an agent of an
 // old run, which may well find a new run's etcd at the same address, can do it no harm.
@@ -40,21 +26,23 @@ class Gateway {
   explicit Gateway(StoreId store);
 
   Json transaction(const Transaction& transaction) const;
-  Json transaction_once(const Transaction& transaction, const Ticket& ticket) const;
-  // Whether it was applied. Nothing if a later transaction has taken the slot.
-  static std::optional<bool> outcome(const Json& reply, const Ticket& ticket);
+
+  // One request for all. A write has no reply if a later one has taken its slot.
+  Json batch(const std::vector<store::Call>& calls) const;
+  std::vector<store::Reply> replies(const std::vector<store::Call>& calls, const Json& reply) const;
 
   Json get(const std::string& key) const;
   Json list(const std::string& prefix, Revision changed_after = {}) const;
-  std::vector<Change> listed(const Json& reply) const;
+  std::vector<store::Change> listed(const Json& reply) const;
 
   Json watch(Revision after) const;
-  std::vector<Change> watched(const Json& reply) const;
+  std::vector<store::Change> watched(const Json& reply) const;
 
  private:
+  Json transaction_once(const store::Write& write) const;
   Json range(const std::string& prefix) const;
   Json put(const std::string& key, const std::string& value) const;
-  Change change(const Json& pair) const;
+  store::Change change(const Json& pair) const;
 
   std::string root_;
 };

@@ -45,15 +45,14 @@ CURLcode copy_identity(CURL*, SSL_CTX* to, SSL_CTX* from) {
   return is_copied ? CURLE_OK : CURLE_SSL_CERTPROBLEM;
 }
 
-int limit_silence(HttpClient* client, curl_socket_t socket, curlsocktype) {
+int limit_silence(void*, curl_socket_t socket, curlsocktype) {
   const auto set = [socket](int level, int name, int value) {
     ::setsockopt(socket, level, name, &value, sizeof value);
   };
-  const Duration idle = kIdleBeforeProbes + client->slack() / 4;
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle / 1s));
+  set(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(kIdleBeforeProbes / 1s));
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>((idle + kUnansweredProbes) / 1ms));
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>((kIdleBeforeProbes + kUnansweredProbes) / 1ms));
   return CURL_SOCKOPT_OK;
 }
 
@@ -105,7 +104,7 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
     started_ = now();
     curl_multi_add_handle(client_.multi_.get(), easy_);
     if (received_) return;
-    watch(standstill_, kLongestStandstill + client_.slack(),
+    watch(standstill_, kLongestStandstill,
           [this] { finish(CURLE_OPERATION_TIMEDOUT); });
   }
 
@@ -208,9 +207,8 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   std::string body_;
 };
 
-HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity, Duration slack)
+HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity)
     : loop_(loop),
-      slack_(slack),
       epoll_(loop, checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(loop),
       multi_(curl_multi_init(), curl_multi_cleanup),
@@ -267,10 +265,6 @@ void HttpClient::admit() {
 
 bool HttpClient::is_shaking_hands(const Request& request) { return request->is_shaking_hands(); }
 
-Duration HttpClient::jitter() {
-  return Duration(std::uniform_int_distribution<Duration::rep>(0, slack_.count())(random_));
-}
-
 HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Done done) {
   Server& server = servers_[server_of(url)];
   const auto transfer = std::make_shared<Transfer>(*this, server, std::move(done));
@@ -282,7 +276,6 @@ HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Do
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   // One that is idle since the start is needed in a crash, when all machines call at once.
   transfer->set(CURLOPT_MAXAGE_CONN, long{kLongestIdleness / 1s});
-  transfer->set(CURLOPT_SOCKOPTDATA, this);
   transfer->set(CURLOPT_SOCKOPTFUNCTION, &limit_silence);
   transfer->set(CURLOPT_PROXY, "");
   transfer->set(CURLOPT_NOSIGNAL, 1L);

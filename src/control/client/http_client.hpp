@@ -8,7 +8,6 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <random>
 #include <string>
 #include <vector>
 
@@ -38,12 +37,8 @@ class HttpClient {
   using Done = std::function<void(HttpReply)>;
   using Received = std::function<void(std::string_view)>;
 
-  HttpClient(asio::io_context& loop, const IdentityFiles& identity, Duration slack = {});
+  HttpClient(asio::io_context& loop, const IdentityFiles& identity);
   ~HttpClient();
-
-  // What a large fleet adds to the time limits of its store.
-  Duration slack() const { return slack_; }
-  Duration jitter();  // a random share of that
 
   asio::io_context& loop() const { return loop_; }
 
@@ -82,8 +77,6 @@ class HttpClient {
 
   asio::io_context& loop_;
   asio::ssl::context identity_{asio::ssl::context::tls_client};
-  Duration slack_;
-  std::minstd_rand random_{std::random_device()()};
   asio::posix::stream_descriptor epoll_;  // over all of libcurl's sockets
   Timer timer_;
   std::vector<std::weak_ptr<Transfer>> streams_with_news_;

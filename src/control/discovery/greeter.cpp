@@ -90,15 +90,12 @@ class Greeter::Caller : public Lobby::Guest, public std::enable_shared_from_this
     const auto greeting = read_greeting(buffer_);
     if (!greeting) return;
     greeter_.greeted_(*greeting);
-    Greeting own = greeter_.own_;
-    own.callers = static_cast<std::uint32_t>(counted_.use_count() - 1);
-    const std::string body = encode(own).header;
+    const std::string body = encode(greeter_.own_).header;
     buffer_ = fmt::format("HTTP/1.1 200 OK\r\n{}{}\r\n\r\n{}", kLengthHeader, body.size(), body);
     asio::async_write(stream_, asio::buffer(buffer_), then(&Caller::read_head));
   }
 
   Greeter& greeter_;
-  std::shared_ptr<void> counted_ = greeter_.callers_;
   asio::ssl::stream<tcp::socket> stream_;
   Timer idle_;
   std::string buffer_;

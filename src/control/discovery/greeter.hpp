@@ -33,7 +33,6 @@ class Greeter {
   asio::ssl::context tls_{asio::ssl::context::tlsv13_server};
   const Greeting& own_;
   std::function<void(const Greeting&)> greeted_;
-  std::shared_ptr<void> callers_ = std::make_shared<bool>();  // each holds a reference
   Lobby lobby_;
   Timer retry_;
 };

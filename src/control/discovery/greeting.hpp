@@ -33,9 +33,8 @@ struct KeeperList {
 
 struct Location {
   StoreId store{};
-  std::uint64_t cluster = 0;  // etcd's id for it; 0 until it has answered
   KeeperList keeper_list;
-  POLDER_FIELDS(store, cluster, keeper_list)
+  POLDER_FIELDS(store, keeper_list)
 };
 
 // A proposal to found a store. A join host signs one at a time, and it takes a majority of them.
@@ -60,9 +59,8 @@ struct Greeting {
   Phase phase{};
   std::optional<Proposal> proposal;  // that it has signed
   std::optional<Location> location;  // only once that store has answered this very agent
-  std::uint32_t callers = 0;         // agents connected to it lately, as a measure of the crowd
   bool has_job_save = false;         // as in its options
-  POLDER_FIELDS(machine, address, phase, proposal, location, callers, has_job_save)
+  POLDER_FIELDS(machine, address, phase, proposal, location, has_job_save)
 };
 
 }  // namespace polder::control

@@ -37,7 +37,13 @@ constexpr Duration kStragglerLimit = 500ms;
 // An earlier job with its own key may still be leaving those ports.
 constexpr Duration kStrangerLimit = 2s;
 
-// Whether that address, perhaps a name, is this agent's. It may block on a name lookup.
+StoreId random_store_id() {
+  std::random_device random;
+  return StoreId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+}  // namespace
+
 bool leads_to(asio::io_context& loop, const std::string& address, const std::string& own) {
   const HostPort named = parse_address(address).value();
   if (named.port != parse_address(own).value().port) return false;
@@ -49,53 +55,30 @@ bool leads_to(asio::io_context& loop, const std::string& address, const std::str
          });
 }
 
-StoreId random_store_id() {
-  std::random_device random;
-  return StoreId{std::uniform_int_distribution<std::uint64_t>()(random)};
-}
-
-}  // namespace
-
 StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-                         std::vector<std::string> join, Handlers handlers)
+                         std::vector<std::string> join, std::set<StoreId> shunned, Handlers handlers)
     : http_(http),
       loop_(http.loop()),
-      slack_(http.slack()),
       greeter_(greeter),
       keeper_(keeper),
       own_(own),
       join_(std::move(join)),
       handlers_(std::move(handlers)),
+      shunned_(std::move(shunned)),
       next_report_(loop_) {
-  // In a large fleet the join hosts get a head start, and the rest come one after another.
-  const auto is_own = [&](const std::string& address) {
-    return leads_to(loop_, address, own_.address);
-  };
-  if (slack_ > Duration::zero() && std::ranges::none_of(join_, is_own))
-    first_turn_ += slack_ / 4 + http.jitter();
   for (const auto& address : join_) ask(address);
-  next_report_.start(first_turn_ - started_ + kReportInterval, [this] { report_waiting(); });
+  next_report_.start(kReportInterval, [this] { report_waiting(); });
 }
 
 void StoreFinder::ask(const std::string& address) {
   if (contacts_.size() >= kMaxContacts) return;
   const auto [place, fresh] = contacts_.try_emplace(address, loop_);
-  if (!fresh) return;
-  if (now() >= first_turn_) return greet(place->first, place->second);
-  place->second.next.start(first_turn_ - now(),
-                           [this, place = place] { greet(place->first, place->second); });
-}
-
-std::size_t StoreFinder::crowd() const {
-  std::size_t most = 0;
-  for (const Greeting* greeting : greetings())
-    most = std::max<std::size_t>(most, greeting->callers);
-  return most;
+  if (fresh) greet(place->first, place->second);
 }
 
 void StoreFinder::greet(const std::string& address, Contact& contact) {
   contact.request =
-      greeter_.greet(address, kGreetingLimit + slack_, [&, this](Greeter::Answer answer) {
+      greeter_.greet(address, kGreetingLimit, [&, this](Greeter::Answer answer) {
         if (failed_) return;
         contact.answer = std::move(answer);
         contact.next.start(pause(address), [&, this] { greet(address, contact); });
@@ -103,17 +86,14 @@ void StoreFinder::greet(const std::string& address, Contact& contact) {
       });
 }
 
-// The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits,
-// the larger it is, and the slower the answers are.
+// The few join hosts negotiate quickly. The envoys ask less often the longer they wait,
+// and the slower the answers are.
 Duration StoreFinder::pause(const std::string& address) const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
   if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
   // So it is among the callers that join hosts which have just started will wait for.
   const Duration lag = std::min(http_.lag(url_of(address, Service::kGreeter)), kLongestPause);
-  if (slack_ == Duration::zero() && !live_run()) return std::min(8 * pause, kCallInterval) + lag;
-  const auto in_turn =
-      std::clamp<Duration>(kTurnOfOneCaller * crowd() + lag, 8 * pause, kLongestPause);
-  return in_turn + (live_run() ? slack_ : Duration());  // then it only waits for the keepers
+  return (live_run() ? 8 * pause : std::min(8 * pause, kCallInterval)) + lag;
 }
 
 void StoreFinder::reconsider() {
@@ -195,7 +175,7 @@ void StoreFinder::propose_if_first() {
   if (willing.size() < majority()) return majority_since_.reset();
   if (!majority_since_) majority_since_ = now();
   if (willing.front()->machine != own_.machine) return;
-  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit + slack_ / 4)
+  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit)
     return;
 
   Proposal proposal{.store = random_store_id()};
@@ -231,7 +211,7 @@ void StoreFinder::check_key() {
   }
   if (join_.size() - strangers.size() >= majority()) return strangers_since_.reset();
   if (!strangers_since_) strangers_since_ = now();
-  if (now() < *strangers_since_ + kStrangerLimit + slack_) return;
+  if (now() < *strangers_since_ + kStrangerLimit) return;
   fail(fmt::format(
       "what listens at {} has another job key, or is no agent. Give every machine the same "
       "--key file, and check --join.",

@@ -9,8 +9,8 @@
 
 namespace polder::control {
 
-// What a join host or a keeper needs for one agent of a starting fleet.
-inline constexpr Duration kTurnOfOneCaller = std::chrono::milliseconds(3);
+// Whether that address, perhaps a name, is this agent's. It may block on a name lookup.
+bool leads_to(asio::io_context& loop, const std::string& address, const std::string& own);
 
 // How often the keepers of a live run call on the join hosts.
 inline constexpr Duration kCallInterval = std::chrono::milliseconds(200);
@@ -27,12 +27,9 @@ class StoreFinder {
   };
 
   StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-              std::vector<std::string> join, Handlers handlers);
+              std::vector<std::string> join, std::set<StoreId> shunned, Handlers handlers);
 
   void ask(const std::string& address);
-
-  // How many agents seem to be looking for the store together.
-  std::size_t crowd() const;
 
  private:
   struct Contact {
@@ -66,7 +63,6 @@ class StoreFinder {
 
   HttpClient& http_;
   asio::io_context& loop_;
-  Duration slack_;
   Greeter& greeter_;
   Keeper& keeper_;
   Greeting& own_;
@@ -78,8 +74,7 @@ class StoreFinder {
   std::optional<Time> majority_since_;
   std::optional<Time> strangers_since_;
   Time signed_at_;
-  Time first_turn_ = started_;  // to greet anybody
-  Duration founding_limit_ = std::chrono::seconds(5) + slack_;
+  Duration founding_limit_ = std::chrono::seconds(5);
   bool founded_ = false;  // the signed proposal has been acted on
   bool failed_ = false;
   Timer next_report_;

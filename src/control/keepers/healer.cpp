@@ -57,7 +57,6 @@ void Healer::check_lead() {
   if (!keeper_.running()) return rest(kIdlePause);
   call(kStatusPath, Json::object(), [this](const Json& status) {
     membership_ = {.leader = number<EtcdMemberId>(status, "leader"),
-                   .slack = http_.slack(),
                    .failed_learners = failed_learners_};
     if (membership_.leader == speaker(status)) return read_state();
     silent_since_.clear();
@@ -150,7 +149,7 @@ void Healer::probe_member(EtcdMember& member) {
     probe_done();
   };
   const std::string url = url_of(member.address, Service::kEtcdClients) + kStatusPath;
-  requests_.push_back(http_.post(url, "{}", kProbeLimit + http_.slack() / 8, done));
+  requests_.push_back(http_.post(url, "{}", kProbeLimit, done));
   ++probes_left_;
 }
 
@@ -210,7 +209,7 @@ void Healer::call(const std::string& path, const Json& body,
     reply ? next(*reply) : rest(kBusyPause);
   };
   const std::string url = url_of(address_, Service::kEtcdClients) + path;
-  requests_.push_back(http_.post(url, body.dump(), kCallLimit + http_.slack() / 8, done));
+  requests_.push_back(http_.post(url, body.dump(), kCallLimit, done));
 }
 
 }  // namespace polder::control

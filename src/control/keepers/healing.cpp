@@ -23,10 +23,7 @@ bool is_wanted(const Membership& membership, const EtcdMember& member) {
 
 bool is_dead(const Membership& membership, const EtcdMember& member) {
   if (!member.silent_for) return false;
-  const Duration patience =
-      member.refused
-          ? kPatience
-          : std::max(kBusyPatience, kPatience + kSlacksForABusyMember * membership.slack);
+  const Duration patience = member.refused ? kPatience : kBusyPatience;
   const int factor = member.learner ? 1 << std::min(membership.failed_learners, kMostDoublings) : 1;
   return !is_wanted(membership, member) || *member.silent_for >= factor * patience;
 }

@@ -5,10 +5,6 @@
 
 namespace polder::control {
 
-// A member that starts anew has all its clients to greet again, so a large fleet waits long for one
-// whose process and agent are alive.
-inline constexpr int kSlacksForABusyMember = 8;
-
 struct EtcdMember {
   EtcdMemberId id{};
   std::string address;
@@ -24,7 +20,6 @@ struct Membership {
   EtcdMemberId invited{};              // the learner that an agent has been told to start
   std::vector<std::string> wanted;     // empty until the protocol has chosen
   std::vector<std::string> available;  // wanted, not members, and their agents answer
-  Duration slack{};                    // more patience with a wanted member that may only be busy
   unsigned failed_learners = 0;        // in a row. Each doubles the patience with the next
 };
 

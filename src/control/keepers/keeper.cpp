@@ -20,9 +20,8 @@ constexpr Duration kPredecessorLimit = 1s;
 constexpr Duration kDeathLimit = 10s;
 constexpr std::size_t kMostThreads = 4;
 
-// A leader's death is then noticed after 300 to 650 ms, which is before any agent suspects it. A
-// large fleet needs longer, as its requests can hold up the leader's heartbeats.
-constexpr Duration kLeastElectionTimeout = 350ms;
+// A leader's death is then noticed after 300 to 650 ms, which is before any agent suspects it.
+constexpr Duration kElectionTimeout = 350ms;
 
 }  // namespace
 
@@ -84,6 +83,7 @@ void Keeper::stop() {
 
 void Keeper::start(StoreId store, const std::vector<std::string>& members, std::string_view state) {
   stop();
+  store_ = store;
   command_ = command(store, members, state);
   launch();
 }
@@ -118,6 +118,7 @@ void Keeper::launch() {
   };
   process_ = std::make_unique<Process>(http_.loop(), command_.value(),
                                        Process::Handlers{on_end, on_line, on_line});
+  options_.launched(store_);
 }
 
 Command Keeper::command(StoreId store, const std::vector<std::string>& members,
@@ -137,7 +138,7 @@ Command Keeper::command(StoreId store, const std::vector<std::string>& members,
     peers.push_back(member + "=" + url_of(member, Service::kEtcdPeers));
   }
   set("election-timeout",
-      std::to_string(std::max(kLeastElectionTimeout * options_.overload, options_.rush) / 1ms));
+      std::to_string(kElectionTimeout * options_.overload / 1ms));
   set("name", options_.address);
   set("data-dir", options_.directory.native());
   set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));

@@ -18,8 +18,8 @@ class Keeper {
     std::string listen_address;  // an IP address with the same port
     std::filesystem::path directory;
     IdentityFiles identity;
-    Duration rush{};  // as in rush_time
     unsigned overload = 1;
+    std::function<void(StoreId)> launched;
     std::function<void()> ended;  // by itself
   };
 
@@ -57,6 +57,7 @@ class Keeper {
   HttpClient& http_;
   Options options_;
   std::optional<Command> command_;  // of the member whose data is in the directory
+  StoreId store_{};  // likewise
   std::unique_ptr<Process> process_;
   EtcdMemberId last_invited_{};
   EtcdComplaint heard_;

@@ -44,7 +44,7 @@ std::size_t QuorumGuard::count_ailing() const {
     if (address == address_ && !keeper_.running()) return true;
     const auto voter = voters_.find(address);
     return voter != voters_.end() &&
-           (voter->second.is_gone || voter->second.useless_for >= kAilingAfter + http_.slack() / 2);
+           (voter->second.is_gone || voter->second.useless_for >= kAilingAfter);
   });
 }
 
@@ -61,10 +61,9 @@ void QuorumGuard::make_a_round() {
 }
 
 void QuorumGuard::probe(const std::string& address, Voter& voter) {
-  const Duration limit = kProbeLimit + http_.slack() / 4;
-  const auto done = [&voter, limit, start = now()](const HttpReply& reply) {
+  const auto done = [&voter, start = now()](const HttpReply& reply) {
     const std::optional<Json> status = parse_reply(reply);
-    const Duration took = std::clamp(now() - start, kRoundGap, limit);
+    const Duration took = std::clamp(now() - start, kRoundGap, kProbeLimit);
     const bool is_useful = status && number(*status, "leader") != 0;
     voter.is_gone = reply.refused || (voter.is_gone && !is_useful);
     voter.useless_for = is_useful ? Duration() : voter.useless_for + took;
@@ -72,7 +71,7 @@ void QuorumGuard::probe(const std::string& address, Voter& voter) {
     voter.probe.reset();
   };
   voter.probe = http_.post(url_of(address, Service::kEtcdClients) + "/v3/maintenance/status", "{}",
-                           limit, done);
+                           kProbeLimit, done);
 }
 
 void QuorumGuard::revive_if_needed() {

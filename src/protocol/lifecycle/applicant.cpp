@@ -48,13 +48,27 @@ void Applicant::consider(const std::vector<StoreEntry>& listing) {
   if (!transaction.put.empty()) context_.emit(effect::Transact{std::move(transaction)});
 }
 
-// The leader that a spare keeps in touch with. In a large fleet they are shared out.
+Pod Applicant::home() const {
+  return static_cast<Pod>(index(context_.self.id) % (1 + context_.directory.unwatched_count()));
+}
+
+// The leader that a spare keeps in touch with. A vote goes straight to the root.
 std::optional<Member> Applicant::contact() {
   if (!context_.directory.is_spare()) return std::nullopt;
-  const std::size_t pods = context_.votes() ? 1 : 1 + context_.directory.unwatched_count();
-  const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
+  const Pod pod = context_.votes() ? Pod{0} : home();
   if (!context_.directory.knows(pod)) return std::nullopt;
   return context_.roster->leader(pod);
+}
+
+std::vector<std::string> Applicant::block() const {
+  const Directory& directory = context_.directory;
+  const std::optional<Pod> pod = directory.is_spare() ? home() : directory.appointment();
+  std::vector<std::string> block;
+  if (!pod || !context_.roster->has(*pod)) return block;
+  for (Member& member : machines_of(context_.roster->view(*pod))) {
+    block.push_back(std::move(member.address));
+  }
+  return block;
 }
 
 void Applicant::offer_itself() {

@@ -24,12 +24,16 @@ class Applicant {
   // Of this machine itself. Word of a stop from others means that a run has begun.
   void note_stop() { was_stopped_ = true; }
 
+  // The addresses of its pod, or of a spare's home pod. Empty until that is known.
+  std::vector<std::string> block() const;
+
   // For how long it has waited in vain for those who could seat it.
   Duration silence();
 
  private:
   StandingBy standing() const;
   void offer_itself();
+  Pod home() const;
   std::optional<Member> contact();
 
   Context& context_;

@@ -1,0 +1,92 @@
+#include "control/client/member_client.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "control/ports.hpp"
+
+namespace polder::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A write that was forwarded to a dead leader is lost with no error, so the next request waits only
+// for so long. That doubles with each request that is overdue.
+constexpr Duration kPatience = 100ms;
+constexpr Duration kPatiencePerByte = 500ns;
+constexpr std::size_t kMostDoublings = 5;
+
+constexpr std::size_t kMostCalls = 128;  // etcd compares each write of a request with all others
+constexpr std::size_t kEnoughBytes = 1 << 20;
+
+std::set<std::string> keys_of(const store::Call& call) {
+  const auto* write = std::get_if<store::Write>(&call.request);
+  if (write == nullptr) return {};
+  const Transaction& transaction = write->transaction;
+  std::set<std::string> keys(transaction.erase.begin(), transaction.erase.end());
+  keys.insert(slot_of(write->ticket));
+  for (const auto& [key, version] : transaction.expect) keys.insert(key);
+  for (const auto& [key, value] : transaction.put) keys.insert(key);
+  return keys;
+}
+
+}  // namespace
+
+MemberClient::MemberClient(HttpClient& http, const std::string& address, StoreId store,
+                           Replied replied)
+    : http_(http),
+      url_(url_of(address, Service::kEtcdClients) + "/v3/kv/txn"),
+      gateway_(store),
+      replied_(std::move(replied)),
+      writes_(http.loop()),
+      listings_(http.loop()) {}
+
+void MemberClient::call(std::vector<store::Call> calls) {
+  for (store::Call& call : calls) {
+    Queue& queue = std::holds_alternative<store::Write>(call.request) ? writes_ : listings_;
+    const store::CallId id = call.id;
+    queue.waiting.try_emplace(id, std::move(call));
+  }
+  send(writes_);
+  send(listings_);
+}
+
+// etcd checks all expectations of a request before it applies any of its writes. So no two calls of
+// a batch may have a key in common.
+std::vector<store::Call> MemberClient::take_batch(Queue& queue) {
+  std::vector<store::Call> batch;
+  std::set<std::string> taken;
+  std::size_t bytes = 0;
+  for (auto next = queue.waiting.begin(); next != queue.waiting.end() && batch.size() < kMostCalls;) {
+    const auto one = next++;
+    std::set<std::string> keys = keys_of(one->second);
+    if (std::ranges::any_of(keys, [&](const auto& key) { return taken.contains(key); })) continue;
+    bytes += size_of(one->second);
+    if (!batch.empty() && bytes > kEnoughBytes) break;
+    taken.merge(keys);
+    batch.push_back(std::move(queue.waiting.extract(one).mapped()));
+  }
+  return batch;
+}
+
+void MemberClient::send(Queue& queue) {
+  if (queue.waiting.empty()) return;
+  if (!queue.under_way.empty() && now() < queue.under_way.back().overdue)
+    return queue.next.start(queue.under_way.back().overdue - now(), [&, this] { send(queue); });
+
+  const int factor = 1 << std::min(queue.under_way.size(), kMostDoublings);
+  const auto batch = queue.under_way.insert(queue.under_way.end(), {take_batch(queue)});
+  const std::string body = gateway_.batch(batch->calls).dump();
+  batch->overdue = now() + factor * kPatience + kPatiencePerByte * body.size();
+  batch->request = http_.post(url_, body, {}, [this, &queue, batch](const HttpReply& http_reply) {
+    const std::optional<Json> reply = parse_reply(http_reply);
+    auto replies = reply ? gateway_.replies(batch->calls, *reply) : std::vector<store::Reply>();
+    // Earlier requests that it has overtaken were lost.
+    queue.under_way.erase(reply ? queue.under_way.begin() : batch, std::next(batch));
+    for (const store::Reply& one : replies) queue.waiting.erase(one.id);
+    replied_(std::move(replies));
+    send(queue);
+  });
+}
+
+}  // namespace polder::control

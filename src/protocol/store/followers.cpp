@@ -1,0 +1,53 @@
+#include "protocol/store/followers.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/store/uplinks.hpp"
+
+namespace polder::store {
+namespace {
+
+constexpr Duration kForgotten = 2 * kFollowEvery + 1s;
+
+// A machine follows three others. They all send it small news, so that a crash delays none. Of
+// large news they only give notice, and it asks one of them.
+constexpr std::size_t kSmallNewsBytes = 16 << 10;
+constexpr std::size_t kLargeNewsBytes = 1 << 20;
+
+}  // namespace
+
+void Followers::receive(const std::string& from, const Follow& follow) {
+  Follower& follower = followers_[from];
+  follower.said = {follow.heard, std::max(follow.wish, follower.said.wish)};
+  follower.spoke = now_;
+}
+
+// News waits until the last has been heard, so the more there is, the larger are its batches.
+void Followers::tell(const Standing& standing, const std::vector<std::string>& keepers,
+                     Outbox& outbox) {
+  std::erase_if(followers_, [&](const auto& one) { return now_ - one.second.spoke > kForgotten; });
+  for (auto& [address, follower] : followers_) {
+    const Revision heard = follower.said.heard;
+    const Follow::Wish wish = std::exchange(follower.said.wish, Follow::Wish::kNothing);
+    const bool is_due = heard < watched_.heard() &&
+                        (heard >= follower.told || now_ - follower.told_at >= kRepeatAfter);
+    if (!is_due && wish == Follow::Wish::kNothing && standing == follower.told_standing) continue;
+
+    const bool is_notice =
+        wish != Follow::Wish::kLargeNews && watched_.has_more_than(kSmallNewsBytes, heard);
+    News& news =
+        outbox[address].news.emplace(watched_.since(heard, is_notice ? 0 : kLargeNewsBytes));
+    news.standing = follower.told_standing = standing;
+    if (heard == Revision{}) news.keepers = keepers;
+    follower.told = news.newest;
+    follower.told_at = now_;
+  }
+}
+
+bool Followers::have_heard_all() const {
+  return std::ranges::all_of(
+      followers_, [&](const auto& one) { return one.second.said.heard >= watched_.heard(); });
+}
+
+}  // namespace polder::store

@@ -1,0 +1,34 @@
+// The machines that hear of the store through this one: an envoy's block, or a keeper's envoys.
+#pragma once
+
+#include "protocol/store/watched_keys.hpp"
+
+namespace polder::store {
+
+class Followers {
+ public:
+  Followers(const Time& now, const WatchedKeys& watched) : now_(now), watched_(watched) {}
+
+  void receive(const std::string& from, const Follow& follow);
+  void forget(const std::string& address) { followers_.erase(address); }
+
+  void tell(const Standing& standing, const std::vector<std::string>& keepers, Outbox& outbox);
+
+  bool empty() const { return followers_.empty(); }
+  bool have_heard_all() const;
+
+ private:
+  struct Follower {
+    Follow said;
+    Time spoke;
+    Revision told{};
+    Standing told_standing;
+    Time told_at;
+  };
+
+  const Time& now_;
+  const WatchedKeys& watched_;
+  std::map<std::string, Follower> followers_;
+};
+
+}  // namespace polder::store

@@ -1,0 +1,201 @@
+#include "protocol/store/uplinks.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace polder::store {
+namespace {
+
+constexpr Duration kSilence = 1s;
+
+// For a link that has carried nothing yet. Address caches and tunnels are slow to wake.
+constexpr Duration kFirstSilence = 3s;
+
+// Slow enough that cold links make few more envoys, each of which costs a keeper a link.
+constexpr Duration kNextEnvoyAfter = 400ms;
+
+constexpr Duration kFirstWaitForLargeNews = 500ms;
+constexpr Duration kLongestWaitForLargeNews = 4s;
+
+}  // namespace
+
+std::vector<std::string> block_of(const std::string& self, const std::vector<std::string>& hosts,
+                                  std::size_t pods) {
+  const std::size_t own = std::ranges::find(hosts, self) - hosts.begin();
+  std::vector<std::string> block;
+  if (own == hosts.size()) return block;
+  for (std::size_t host = own % pods; host < hosts.size(); host += pods) {
+    block.push_back(hosts[host]);
+  }
+  return block;
+}
+
+void Uplinks::set_block(std::vector<std::string> block) {
+  if (block.empty() || block == block_) return;
+  block_ = std::move(block);
+  place_ = std::ranges::find(block_, self_) - block_.begin();
+  envoys_ = kEnvoys;
+  unheard_ = {};
+}
+
+void Uplinks::clear() {
+  keepers_.clear();
+  links_.clear();
+  large_news_.reset();
+}
+
+void Uplinks::hear(const std::string& from, const News& news) {
+  const auto found = links_.find(from);
+  if (found == links_.end()) return;
+  found->second = {.standing = news.standing,
+                   .asked = found->second.asked,
+                   .is_doubted = false,
+                   .newest = news.newest,
+                   .believed = news.after};
+}
+
+void Uplinks::note_refused(const std::string& address) {
+  if (const auto found = links_.find(address); found != links_.end())
+    found->second.is_refused = found->second.is_doubted = true;
+}
+
+void Uplinks::doubt(const std::string& address) {
+  if (const auto found = links_.find(address); found != links_.end())
+    found->second.is_doubted = true;
+}
+
+bool Uplinks::has_failed(const Link& link) const {
+  const Duration limit = link.standing ? kSilence : kFirstSilence;
+  return link.is_refused || (link.unanswered_since && now_ - *link.unanswered_since > limit);
+}
+
+Reach Uplinks::reach_of(const Link& link) const {
+  return answers(link) ? link.standing->reach : Reach::kNone;
+}
+
+Reach Uplinks::best_reach() const {
+  Reach best = Reach::kNone;
+  for (const auto& [address, link] : links_) best = std::max(best, reach_of(link));
+  return best;
+}
+
+bool Uplinks::hears_only_blank_disks() const {
+  bool hears_any = false;
+  for (const auto& [address, link] : links_) {
+    if (answers(link) && link.standing->has_job_save) return false;
+    hears_any = hears_any || answers(link);
+  }
+  return hears_any;
+}
+
+// An envoy that answers is enough, even if the store behind it does not. Or the whole fleet would
+// call on keepers that are in trouble already.
+void Uplinks::find_envoys() {
+  bool are_all_refused = true;
+  for (std::size_t place = 0; place < std::min(envoys_, place_); ++place) {
+    const Link& link = links_[block_[place]];
+    are_all_refused = are_all_refused && link.is_refused;
+    if (!answers(link)) continue;
+    envoys_ = std::max(kEnvoys, place + 1);
+    unheard_ = {};
+    return;
+  }
+  const bool is_needed = envoys_ <= place_ && best_reach() == Reach::kNone;
+  if (unheard_.held(now_, is_needed) < kNextEnvoyAfter && !(is_needed && are_all_refused)) return;
+  ++envoys_;
+  unheard_ = {};
+}
+
+void Uplinks::add_keepers(std::set<std::string>& wanted, bool has_joined) {
+  const std::size_t shares =
+      std::min({std::max<std::size_t>(block_.size(), 1), kEnvoys, keepers_.size()});
+  bool has_hope = best_reach() != Reach::kNone;
+  for (std::size_t keeper = 0; keeper < keepers_.size(); ++keeper) {
+    if (keeper % shares != place_ % shares || keepers_[keeper] == self_) continue;
+    wanted.insert(keepers_[keeper]);
+    const Link& link = links_[keepers_[keeper]];
+    has_hope = has_hope || (!has_failed(link) && !(has_joined && link.standing));
+  }
+  if (!has_hope) wanted.insert(keepers_.begin(), keepers_.end());
+}
+
+void Uplinks::choose(bool is_followed, bool has_joined) {
+  find_envoys();
+  is_envoy_ = is_followed || place_ < envoys_;
+  std::set<std::string> wanted;
+  for (std::size_t place = 0; place < std::min(envoys_, block_.size()); ++place) {
+    wanted.insert(block_[place]);
+  }
+  if (is_envoy_) add_keepers(wanted, has_joined);
+  wanted.erase(self_);
+
+  // A way that works is kept until a wanted one does.
+  bool is_served = false;
+  for (const std::string& address : wanted) {
+    is_served = reach_of(links_[address]) != Reach::kNone || is_served;
+  }
+  std::erase_if(links_, [&](const auto& one) {
+    return !wanted.contains(one.first) && (is_served || reach_of(one.second) == Reach::kNone);
+  });
+}
+
+void Uplinks::keep_in_touch(Revision heard, Outbox& outbox) {
+  const bool is_beat = now_ >= next_beat_;
+  if (is_beat) next_beat_ = now_ + kFollowEvery;
+  for (auto& [address, link] : links_) {
+    const bool is_rested = !link.asked || now_ - *link.asked >= kRepeatAfter;
+    if (is_beat || (is_rested && (link.is_doubted || link.unanswered_since))) {
+      outbox[address].follow = {heard, Follow::Wish::kAnswer};
+      link.asked = now_;
+      link.unanswered_since = link.unanswered_since.value_or(now_);
+    } else if (link.believed < std::min(heard, link.newest)) {
+      outbox[address].follow = {heard, Follow::Wish::kNothing};
+    } else {
+      continue;
+    }
+    link.believed = heard;
+  }
+  ask_for_large_news(heard, outbox);
+}
+
+void Uplinks::ask_for_large_news(Revision heard, Outbox& outbox) {
+  if (large_news_ && heard > large_news_->after) large_news_.reset();
+  if (large_news_ && now_ < large_news_->overdue) return;
+  std::vector<std::string> ahead;
+  for (const auto& [address, link] : links_) {
+    if (link.newest > heard && answers(link)) ahead.push_back(address);
+  }
+  if (ahead.empty()) return;
+  const std::size_t turn =
+      large_news_ ? std::ranges::upper_bound(ahead, large_news_->to) - ahead.begin() : place_;
+  const Duration patience = large_news_
+                                ? std::min(2 * large_news_->patience, kLongestWaitForLargeNews)
+                                : kFirstWaitForLargeNews;
+  large_news_ = {ahead[turn % ahead.size()], heard, now_ + patience, patience};
+  outbox[large_news_->to].follow = {heard, Follow::Wish::kLargeNews};
+}
+
+Time Uplinks::next_turn(Revision heard) const {
+  const bool is_waiting = std::ranges::any_of(links_, [&](const auto& one) {
+    const Link& link = one.second;
+    return link.unanswered_since || link.is_doubted || link.newest > heard;
+  });
+  return is_waiting ? std::min(next_beat_, now_ + kRepeatAfter / 2) : next_beat_;
+}
+
+std::vector<std::string> Uplinks::ways(Reach least) const {
+  std::vector<std::string> ways;
+  for (const auto& [address, link] : links_) {
+    if (link.standing && link.standing->reach >= least && !link.is_refused) ways.push_back(address);
+  }
+  // The members of a block begin with different envoys.
+  if (!ways.empty()) std::ranges::rotate(ways, std::next(ways.begin(), place_ % std::ssize(ways)));
+  std::ranges::stable_sort(ways, {}, [&](const std::string& address) {
+    const Link& link = links_.at(address);
+    const bool is_late = link.unanswered_since && now_ - *link.unanswered_since >= kRepeatAfter / 2;
+    return std::tuple(is_late, link.standing->reach != Reach::kKeeper, address != quickest_);
+  });
+  return ways;
+}
+
+}  // namespace polder::store

@@ -1,0 +1,225 @@
+// Blocks of machines that reach three keepers through their envoys, on virtual time.
+#include "protocol/store/store_access.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "model/memory_store.hpp"
+
+namespace polder::store {
+namespace {
+
+constexpr StoreId kStore{7};
+constexpr std::size_t kBlocks = 4;
+constexpr int kMachines = 32;  // machine n is in block n % 4
+constexpr int kFirstKeeper = 29;
+
+class Envoys : public testing::Test {
+ protected:
+  struct Machine {
+    std::unique_ptr<StoreAccess> access;
+    bool has_joined = false;
+    bool has_searched = false;
+    std::vector<std::string> heard;
+    std::set<int> peers;
+    std::size_t bytes_received = 0;
+  };
+
+  void start(const std::set<int>& absent = {}) {
+    std::vector<std::string> hosts;
+    for (int number = 0; number < kMachines; ++number) hosts.push_back(std::to_string(number));
+    for (int number = 0; number < kMachines; ++number) {
+      if (absent.contains(number)) continue;
+      const StoreAccess::Options options{static_cast<MachineId>(number + 1), hosts[number],
+                                         block_of(hosts[number], hosts, kBlocks)};
+      machines_[number].access = std::make_unique<StoreAccess>(options, now_);
+      if (number >= kFirstKeeper) machines_[number].access->try_store(kStore, keepers_);
+    }
+    announce({});
+    await([&] { return all(&Machine::has_joined); });
+    run_for(1s);
+  }
+
+  bool all(const std::function<bool(const Machine&)>& holds) const {
+    return std::ranges::all_of(machines_, [&](const auto& one) { return holds(one.second); });
+  }
+
+  Duration await(const std::function<bool()>& condition) {
+    const Time began = now_;
+    while (!condition()) {
+      if (now_ - began > 30s) throw std::runtime_error("waited in vain");
+      step();
+    }
+    return now_ - began;
+  }
+
+  void run_for(Duration length) {
+    await([&, end = now_ + length] { return now_ >= end; });
+  }
+
+  // Returns how long it took until the caller had its answer, and all had heard.
+  Duration put(int caller, const std::string& key, const std::string& value = "x") {
+    bool is_answered = false;
+    machines_.at(caller).access->transact(
+        {.put = {{key, value}}}, [&](bool) { is_answered = true; }, now_);
+    const auto has_heard = [&](const Machine& one) { return std::ranges::count(one.heard, key) > 0; };
+    return await([&] { return is_answered && all(has_heard); });
+  }
+
+  void announce(const std::vector<StoreEntry>& entries) {
+    revision_ = revision_ + 1;
+    std::vector<Change> changes;
+    for (const StoreEntry& entry : entries) changes.push_back({entry, revision_});
+    for (auto keeper = machines_.lower_bound(kFirstKeeper); keeper != machines_.end(); ++keeper) {
+      keeper->second.access->take_own_news(kStore, revision_, changes);
+    }
+  }
+
+  Reply serve(const Call& call) {
+    ++calls_;
+    const auto* write = std::get_if<Write>(&call.request);
+    if (write == nullptr) return {call.id, false, store_.list(std::get<Listing>(call.request).prefix)};
+    if (tickets_.insert(write->ticket).second) announce(store_.apply(write->transaction).value());
+    return {call.id, true};
+  }
+
+  void step() {
+    now_ += 1ms;
+    for (const auto& [to, frame] : std::exchange(in_flight_, {})) {
+      if (!machines_.contains(to)) continue;
+      machines_[to].bytes_received += frame.header.size();
+      machines_[to].access->receive(frame, now_);
+    }
+    for (auto& [number, machine] : machines_) {
+      StoreAccess::Output output = machine.access->advance(now_);
+      for (auto& [address, lane, frame] : output.letters) {
+        machine.peers.insert(std::stoi(address));
+        in_flight_.emplace_back(std::stoi(address), std::move(frame));
+      }
+      for (const Call& call : output.for_own_member) {
+        Reply reply = serve(call);
+        if (!loses_replies_) machine.access->take_own_reply(std::move(reply));
+      }
+      if (output.must_search) machine.access->try_store(kStore, keepers_);
+      machine.has_searched = machine.has_searched || output.must_search;
+      machine.has_joined = machine.has_joined || output.has_joined;
+      for (const StoreEntry& entry : output.changes) machine.heard.push_back(entry.key);
+      for (const auto& answer : output.answers) answer();
+    }
+  }
+
+  const std::vector<std::string> keepers_{"29", "30", "31"};
+  Time now_;
+  std::map<int, Machine> machines_;
+  std::deque<std::pair<int, Frame>> in_flight_;
+  MemoryStore store_;
+  Revision revision_{};
+  std::set<Ticket> tickets_;
+  std::size_t calls_ = 0;
+  bool loses_replies_ = false;
+};
+
+TEST_F(Envoys, AloneSearchForTheStoreAndEachCallsOneKeeper) {
+  start();
+  put(20, "job/a");
+  for (const auto& [number, machine] : machines_) {
+    if (number >= kFirstKeeper) continue;
+    const bool is_envoy = number < 12;
+    EXPECT_EQ(machine.has_searched, is_envoy) << number;
+    if (!is_envoy) {
+      EXPECT_EQ(machine.peers, std::set({number % 4, number % 4 + 4, number % 4 + 8}));
+    }
+  }
+  for (const int envoy : {0, 4, 8}) {
+    const std::set<int>& peers = machines_[envoy].peers;
+    EXPECT_EQ(std::set(peers.lower_bound(kFirstKeeper), peers.end()), std::set{29 + envoy / 4});
+  }
+}
+
+TEST_F(Envoys, AnyOfThemMayDieInSilenceAlongWithAnyKeeper) {
+  for (const int envoy : {0, 4, 8}) {
+    for (const int keeper : {29, 30, 31}) {
+      machines_.clear();
+      tickets_.clear();
+      start();
+      machines_.erase(envoy);
+      machines_.erase(keeper);
+      EXPECT_LT(put(12, "job/a"), 350ms);
+      EXPECT_LT(put((envoy + 4) % 12, "job/b"), 350ms);
+    }
+  }
+}
+
+TEST_F(Envoys, TheNextOfTheBlockStepInWhenAllAreLost) {
+  start();
+  for (const int lost : {0, 4, 8, 12}) machines_.erase(lost);
+  put(28, "job/a");
+  EXPECT_TRUE(machines_[16].access->is_envoy());
+  EXPECT_FALSE(machines_[28].access->is_envoy());
+}
+
+TEST_F(Envoys, ABlockWhoseFirstHostsNeverStartJoins) {
+  start({0, 4, 8, 12});
+  put(28, "job/a");
+  EXPECT_FALSE(machines_[28].has_searched);
+}
+
+TEST_F(Envoys, AStoreThatIsDownDrawsNoCrowd) {
+  start();
+  for (const int keeper : {29, 30, 31}) machines_[keeper].access->note_own_member_lost();
+  await([&] { return all([](const Machine& machine) { return machine.access->is_lost(); }); });
+  run_for(10s);
+  EXPECT_EQ(machines_[12].peers, std::set({0, 4, 8}));
+  announce({});
+  put(12, "job/a");
+  EXPECT_FALSE(machines_[12].access->is_lost());
+}
+
+TEST_F(Envoys, MergeEqualListings) {
+  start();
+  int answers = 0;
+  for (const int member : {12, 16, 20, 24, 28}) {
+    machines_[member].access->list("key", [&](const auto&) { ++answers; }, now_);
+  }
+  await([&] { return answers == 5; });
+  EXPECT_LE(calls_, kEnvoys);
+}
+
+TEST_F(Envoys, NeverAnswerWithAListingFromBeforeTheQuestion) {
+  start();
+  machines_[12].access->list("key", [](const auto&) {}, now_);
+  await([&] { return calls_ == 1; });
+  store_.apply({.put = {{"key", "x"}}});
+  std::vector<std::size_t> sizes;
+  for (const int asker : {0, 4, 8, 16, 20, 24}) {
+    machines_[asker].access->list("key", [&](const auto& all) { sizes.push_back(all.size()); }, now_);
+  }
+  await([&] { return sizes.size() == 6; });
+  EXPECT_EQ(sizes, std::vector<std::size_t>(6, 1));
+}
+
+TEST_F(Envoys, AllRepeatsOfAWriteHaveOneTicket) {
+  start();
+  loses_replies_ = true;
+  for (int repeat = 0; repeat < 30; ++repeat) {
+    machines_[12].access->transact({.put = {{"key", "x"}}}, [](bool) {}, now_);
+    run_for(100ms);
+  }
+  EXPECT_GT(calls_, kEnvoys);
+  EXPECT_EQ(tickets_.size(), 1);
+}
+
+TEST_F(Envoys, LargeNewsComesOnceAndInOneOrder) {
+  start();
+  const std::string large(600'000, 'x');
+  for (const int caller : {13, 14, 15}) {
+    machines_[caller].access->transact({.put = {{"job/" + std::to_string(caller), large}}}, [](bool) {}, now_);
+  }
+  await([&] { return all([](const Machine& machine) { return machine.heard.size() == 3; }); });
+  EXPECT_TRUE(all([&](const Machine& machine) { return machine.heard == machines_[0].heard; }));
+  EXPECT_LT(machines_[20].bytes_received, 4 * large.size());
+}
+
+}  // namespace
+}  // namespace polder::store

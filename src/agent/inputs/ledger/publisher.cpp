@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "model/codec.hpp"
@@ -15,13 +16,12 @@ using namespace std::chrono_literals;
 const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
 const std::string kWritten = "written/";
 
-// All machines read the same files at the start. Each waits at random for up to this much for each
-// machine, so that most hear of a file before they would tell. Every record goes to all machines,
-// so short waits are rare: the share that has told grows exponentially, from about one machine.
-constexpr Duration kDelayForEachMachine = 1ms;
+// All machines read the same files at the start. Each waits at random, so that most hear of a file
+// before they would tell. Short waits are rare: the share that has told grows exponentially, from
+// about one machine, and doubles in this time.
+constexpr Duration kDoublingTime = 5ms;
 constexpr Duration kRetry = 1s;
-constexpr int kDelaysBeforeATakeover = 200;
-constexpr Duration kLatestTakeover = 15s;
+constexpr int kDelaysBeforeATakeover = 100;
 
 // etcd takes 1.5 MiB and 128 keys in one request.
 constexpr std::size_t kChunkBytes = 256 << 10;
@@ -35,6 +35,15 @@ std::size_t size_of(const Ledger& records) {
   std::size_t size = records.size();
   for (const auto& [name, record] : records) size += record.parts.size();
   return size;
+}
+
+// The same for the same news from any machine.
+std::uint64_t digest_of_news(Ledger records) {
+  for (auto& [name, record] : records) {
+    record.first.time_ns = 0;
+    record.first.host = 0;
+  }
+  return digest_of_text(encode(records).header);
 }
 
 Ledger first_batch_of(const Ledger& records) {
@@ -56,7 +65,7 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
     : store_(std::move(store)),
       contents_(contents),
       timer_(loop),
-      longest_delay_(kDelayForEachMachine * machines),
+      longest_delay_(kDoublingTime * std::bit_width(machines / 2)),
       earliness_(std::log(machines + 1)) {}
 
 void Publisher::add(const Ledger& news) {
@@ -71,7 +80,7 @@ Duration Publisher::share_of(Duration longest) {
 }
 
 void Publisher::hear(const Ledger& records) {
-  batches_heard_.insert(digest_of_text(encode(records).header));
+  batches_heard_.insert(digest_of_news(records));
   const std::size_t asked_before = has_room_.size();
   for (const auto& [name, record] : records) {
     if (record.size == 0 || record.kind == Record::Kind::kListing) continue;
@@ -88,8 +97,7 @@ void Publisher::hear(const Ledger& records) {
   subtract(unheard_, records);
   if (size_of(unheard_) < before) has_moved_ = true;
   if (has_room_.size() == asked_before) return;
-  const Duration longest = std::min(kDelaysBeforeATakeover * longest_delay_, kLatestTakeover);
-  takes_over_ = Time::clock::now() + kRetry + share_of(longest);
+  takes_over_ = Time::clock::now() + kRetry + share_of(kDelaysBeforeATakeover * longest_delay_);
   const auto is_own = [&](const auto& one) { return own_copies_.contains(one.second.digest); };
   if (std::ranges::any_of(records, is_own)) send_after({});
 }
@@ -127,7 +135,7 @@ void Publisher::send() {
   // A repeat has the same key, and so has the same news from another machine. Each put goes to all
   // machines, so a slow store would otherwise get more to do than it does.
   const std::string value = encode(batch).header;
-  const std::uint64_t digest = digest_of_text(value);
+  const std::uint64_t digest = digest_of_news(batch);
   const std::string key = fmt::format("{:016x}-{}", digest, batches_heard_.count(digest));
   Transaction transaction{.expect = {{kRecords + key, 0}}, .put = {{kRecords + key, value}}};
   if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;

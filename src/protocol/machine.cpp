@@ -397,7 +397,7 @@ void Machine::Parts::choose_keepers() {
 }
 
 void Machine::Parts::receive(const input::StoreListed& listing) {
-  if (listing.prefix == keys::kVolunteers) return applicant_.consider(listing.entries);
+  applicant_.receive(listing);
   if (pod_member_) pod_member_->receive(listing);
   const bool was_spare = context_.directory.is_spare();
   for (ViewNews& news : context_.directory.receive(listing)) {

@@ -20,9 +20,7 @@ std::uint64_t log_budget(const Settings& settings, std::uint64_t state_bytes,
 }
 
 std::size_t watched_pods(const Settings& settings) {
-  constexpr std::size_t kLargestSmallFleet = 256;
-  const bool is_small = settings.machines <= kLargestSmallFleet || settings.lone;
-  return settings.watched_pods.value_or(is_small ? settings.shape.pod_count() : kDomains);
+  return settings.watched_pods.value_or(kDomains);
 }
 
 Duration wake_time(const Settings& settings) {

@@ -64,7 +64,7 @@ struct Settings {
 std::uint64_t log_budget(const Settings& settings, std::uint64_t state_bytes = 0,
                          std::uint64_t sent_bytes = 0);
 
-// How many pods every machine knows: all in a small fleet, and else enough to hold the keepers.
+// How many pods every machine knows: enough to hold the keepers.
 std::size_t watched_pods(const Settings& settings);
 
 // How long a link may take to carry its first message, or its first after a long rest. Address

@@ -8,19 +8,16 @@
 namespace polder {
 namespace {
 
-// For each machine, so that a fleet is listed about as often during its start whatever its size.
-constexpr Duration kListingCost = 500us;
+// A founder rests for this many times as long as its last listing took, however large that was.
+constexpr int kRestsForAListing = 2;
 
-// Each repeat of an offer is a write to the store, so a large fleet's would be its main load.
-constexpr Duration kOfferGapForEachMachine = 10ms;
+// How often a machine that waits checks that the store still answers.
+constexpr Duration kReminder = 1s;
 
 }  // namespace
 
 void Applicant::note_store_answered() {
-  const Settings& settings = context_.settings;
-  const auto gap =
-      std::min<Duration>(kOfferGapForEachMachine * settings.machines, settings.cut_off / 4);
-  offering_.hold_until(context_.now + std::max<Duration>(gap, 1s));
+  offering_.hold_until(context_.now + kReminder);
   offered_ = true;
   store_answered_ = context_.now;
 }
@@ -30,8 +27,15 @@ void Applicant::hurry() {
   standing_by_.release();
 }
 
-void Applicant::consider(const std::vector<StoreEntry>& listing) {
+void Applicant::receive(const input::StoreListed& listing) {
   if (context_.plan) return;
+  if (listing.prefix == keys::kEnding) note_store_answered();
+  if (listing.prefix == keys::kVolunteers) consider(listing.entries);
+}
+
+void Applicant::consider(const std::vector<StoreEntry>& listing) {
+  const Duration took = context_.now - std::exchange(listing_since_, {}).value_or(context_.now);
+  planning_.hold_until(context_.now + std::clamp<Duration>(kRestsForAListing * took, kPatience, kReminder));
   std::vector<Volunteer> volunteers;
   for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
   if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
@@ -73,7 +77,9 @@ std::vector<std::string> Applicant::block() const {
 
 void Applicant::offer_itself() {
   const MachineId id = context_.self.id;
-  if (!context_.plan) {
+  if (!context_.plan && offered_) {
+    context_.emit(effect::ListStore{keys::kEnding});  // which envoys merge, unlike a write
+  } else if (!context_.plan) {
     const std::string key = keys::volunteer(id);
     context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(abridged(self_)).header}}, {}}});
   } else if (context_.directory.is_spare()) {
@@ -112,8 +118,8 @@ void Applicant::think() {
     return;
   }
   if (was_stopped_) context_.conclude_as_asked();
-  const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
-  if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
+  if (self_.founder && offered_ && planning_.allows(context_.now, kPatience)) {
+    listing_since_ = listing_since_.value_or(context_.now);
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
 }

@@ -18,7 +18,7 @@ class Applicant {
   void withdraw();
   void close(const Ending& ending);  // of the job
 
-  void consider(const std::vector<StoreEntry>& listing);  // of the volunteers
+  void receive(const input::StoreListed& listing);
   void note_store_answered();
 
   // Of this machine itself. Word of a stop from others means that a run has begun.
@@ -32,6 +32,7 @@ class Applicant {
 
  private:
   StandingBy standing() const;
+  void consider(const std::vector<StoreEntry>& listing);  // of the volunteers
   void offer_itself();
   Pod home() const;
   std::optional<Member> contact();
@@ -43,6 +44,7 @@ class Applicant {
   bool was_stopped_ = false;
   Time store_answered_ = context_.now;
   std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
+  std::optional<Time> listing_since_;  // of the volunteers
   Throttle offering_;
   Throttle standing_by_;
   Throttle planning_;

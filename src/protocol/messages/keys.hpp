@@ -1,7 +1,7 @@
 // The layout of the control store. Values are encoded records.
 //
-// Every machine hears of the plan, the ending, and the views of the pods that the plan covers. In a
-// small fleet it covers all. The keys of the other pods are read only by those who need them.
+// Every machine hears of the plan, the ending, and the views of the pods that the plan covers.
+// The keys of the other pods are read only by those who need them.
 #pragma once
 
 #include <fmt/core.h>

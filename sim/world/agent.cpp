@@ -205,8 +205,9 @@ void Agent::carry_out(effect::ListStore& list) { store_.port_of(*this).list(list
 
 void Agent::carry_out(effect::ChooseKeepers& choice) {
   store_.choose_keepers(choice.keepers);
-  store_.port_of(*this).after(
-      0s, [block = std::move(choice.block)](store::StoreAccess& access) { access.set_block(block); });
+  store_.port_of(*this).after(0s, [block = std::move(choice.block)](store::StoreAccess& access) {
+    access.set_block(block);
+  });
 }
 
 void Agent::carry_out(effect::WriteFile& write) {
@@ -266,7 +267,8 @@ void Agent::carry_out(effect::Exit& exit) {
   host_.refuses = true;
   host_.quarantine.note_exit(exit.sickness, !exit.ending, world_.clock.now());
   const bool hands_over = !exit.ending || exit.ending->outcome == Outcome::kUnknown;
-  lingers_until_ = world_.clock.now() + (hands_over && store_.is_kept_by(*this) ? kHandover : kLinger);
+  lingers_until_ =
+      world_.clock.now() + (hands_over && store_.is_kept_by(*this) ? kHandover : kLinger);
   die();
 }
 

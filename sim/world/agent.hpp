@@ -30,7 +30,9 @@ class Agent {
   bool is_running() const { return is_alive() && !paused_; }
   bool is_sound() const { return is_running() && !ailing; }
   bool has_process() const;  // which lingers after an exit
-  bool keeps_store() const { return is_running() || (!is_alive() && has_process()); }  // if a keeper
+  bool keeps_store() const {
+    return is_running() || (!is_alive() && has_process());
+  }  // if a keeper
 
   // Dropped if the agent has died by then, and put off while it is paused.
   void after(Duration delay, Action action);

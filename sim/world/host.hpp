@@ -68,7 +68,7 @@ struct Host {
   Quarantine quarantine;
   Agent* agent = nullptr;  // while one runs
   StorePort* store_port = nullptr;  // of the last agent
-  bool refuses = false;    // without an agent, it refuses connections and is not merely silent
+  bool refuses = false;  // without an agent, it refuses connections and is not merely silent
 };
 
 }  // namespace polder::sim

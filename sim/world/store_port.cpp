@@ -14,13 +14,16 @@ store::StoreAccess::Options options_of(const Agent& agent, StoreId own) {
   std::set<StoreId> ended;
   for (StoreId earlier{1}; earlier < own; earlier = earlier + 1) ended.insert(earlier);
   return {self.id, self.address,
-          store::block_of(self.address, world.host_list, world.settings.shape.pod_count()), false, ended};
+          store::block_of(self.address, world.host_list, world.settings.shape.pod_count()), false,
+          ended};
 }
 
 }  // namespace
 
 StorePort::StorePort(Agent& agent, Store& store)
-    : agent_(agent), store_(store), access_(options_of(agent, store.id()), agent.world().clock.now()) {
+    : agent_(agent),
+      store_(store),
+      access_(options_of(agent, store.id()), agent.world().clock.now()) {
   agent.host().store_port = this;
   stir();
 }

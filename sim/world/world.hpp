@@ -61,7 +61,7 @@ class World {
   Network network{*this};
   std::deque<Host> hosts;
   std::vector<std::string> host_list;  // that agents are given
-  std::vector<Host> wrecks;  // crashed hosts, with their disks as they were
+  std::vector<Host> wrecks;            // crashed hosts, with their disks as they were
   std::optional<Disk> archive;
   std::deque<Agent> agents;
   std::vector<Observer*> observers;

@@ -46,6 +46,10 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
                     "this machine was replaced before its stop reached the others"};
     }
     if (signals().ask_to_end()) return ending;
+    const bool has_ended =
+        driver.job() && ending && ending->outcome == Outcome::kHalted && !ending->was_alone;
+    if (has_ended || driver.was_abandoned()) options.ended_stores.insert(driver.store());
+    if (driver.was_abandoned()) continue;
 
     if (const std::optional<JobId> job = driver.job()) {
       options.settings.own_job = job;

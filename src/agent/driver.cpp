@@ -107,9 +107,17 @@ void Driver::connect() {
             perform(effect::Exit{Ending{Outcome::kRefused, std::move(message)}});
           },
       .called = [this](CallingHost host) { self_.callers[host.id] = host.has_job_save; },
-      .transmit = [this](const std::string& address, Lane lane, Frame frame) {
-        perform(effect::Transmit{address, lane, std::move(frame)});
-      }};
+      .transmit =
+          [this](const std::string& address, Lane lane, Frame frame) {
+            perform(effect::Transmit{address, lane, std::move(frame)});
+          },
+      .abandoned =
+          [this] {
+            was_abandoned_ = true;
+            perform(effect::Exit{Ending{.outcome = Outcome::kHalted,
+                                        .reason = "its machines had not all found each other yet",
+                                        .was_before_a_run = true}});
+          }};
 
   const HostPort address = parse_address(self_.member.address).value();
   const bool loopback = is_loopback(address.host);
@@ -131,14 +139,23 @@ void Driver::connect() {
     network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
   }
 
-  control_ =
-      options_.join.empty()
-          ? make_memory_control(loop_, std::move(handlers))
-          : make_etcd_control(
-                loop_,
-                {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
-                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{}, options_.hosts, options_.settings.shape.pod_count(), options_.ended_stores},
-                std::move(handlers));
+  control_ = options_.join.empty()
+                 ? make_memory_control(loop_, std::move(handlers))
+                 : make_etcd_control(
+                       loop_,
+                       {self_.member, options_.join, options_.hints, options_.directory,
+                        options_.key_file, loopback, options_.settings.machines,
+                        job_save_known_to(self_) > Superstep{}, options_.hosts,
+                        options_.settings.shape.pod_count(), options_.ended_stores, elders()},
+                       std::move(handlers));
+}
+
+// A machine that was evicted looks only for the run that goes on.
+std::vector<std::string> Driver::elders() const {
+  const bool resumes =
+      self_.record && !self_.record->finished && !evicted_ &&
+      (!options_.settings.start_over || options_.settings.own_job == self_.record->job);
+  return resumes ? self_.record->elders : std::vector<std::string>();
 }
 
 std::optional<Ending> Driver::run() {
@@ -214,6 +231,7 @@ Eviction Driver::eviction() const { return {machine_.value().status().job_save};
 void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
+  self_.is_unchartered = !control_->is_chartered();
   if (founder) disk_.offer_archive_to(self_);
   if (founder && !options_.archive.empty()) read_causes(options_.archive, self_.causes);
   mark_archived_job_if_outdated(self_, options_, reporter_);

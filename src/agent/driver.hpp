@@ -36,18 +36,17 @@ class Driver {
 
   // The addresses of some machines that were in the run.
   std::vector<std::string> peers() const;
-  std::optional<JobId> job() const;                          // if it has come to a run
-  std::uint64_t run_id() const;                              // only if it has a job
-  Eviction eviction() const;                                 // if `run` gave no ending
+  StoreId store() const { return control_->store(); }    // once it has joined one
+  bool was_abandoned() const { return was_abandoned_; }  // that store, for another
+  std::optional<JobId> job() const;                      // if it has come to a run
+  std::uint64_t run_id() const;                          // only if it has a job
+  Eviction eviction() const;                             // if `run` gave no ending
   const std::string& sickness() const { return sickness_; }  // as in effect::Exit
-  StoreId store() const { return control_->store(); }  // only if it has a job
-  std::optional<JobId> job() const;  // if it has come to a run
-  std::uint64_t run_id() const;      // only if it has a job
-  Eviction eviction() const;         // if `run` gave no ending
 
  private:
   std::optional<std::string> find_hung_disk(Duration grace);
   [[noreturn]] void abandon_disk(const std::string& why);
+  std::vector<std::string> elders() const;
   void connect();
   void on_joined(bool founder);
   void on_frame(Frame frame);
@@ -108,6 +107,7 @@ class Driver {
 
   bool advance_is_due_ = false;
   bool has_written_all_ = false;
+  bool was_abandoned_ = false;
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;

@@ -37,6 +37,9 @@ struct ControlOptions {
   std::vector<std::string> hosts;  // as in store::block_of
   std::size_t pods = 1;
   std::set<StoreId> ended_stores;  // which it never joins
+
+  // Of the job on its disk. A majority of these found the store if the join hosts do not answer.
+  std::vector<std::string> elders;
 };
 
 struct CallingHost {
@@ -64,6 +67,9 @@ struct ControlHandlers {
 
   // Sends a frame to the agent at that address, for its Control::receive. It may be lost.
   std::function<void(const std::string& address, Lane, Frame)> transmit;
+
+  // The store will never have a plan, since another was founded beside it. Search again.
+  std::function<void()> abandoned;
 };
 
 // No call blocks. Destroying it kills this machine's etcd member at once and wipes its data.
@@ -88,7 +94,9 @@ class Control {
   // The machines through whose first three this one reaches the store, unless it is empty.
   virtual void choose_block(std::vector<std::string> block) = 0;
 
-  virtual StoreId store() const = 0;  // once it has joined
+  // Once it has joined. The second tells a founder whether the join hosts agreed to the store.
+  virtual StoreId store() const = 0;
+  virtual bool is_chartered() const = 0;
 
   // Every agent is told the same list in the end. Empty lists are ignored.
   virtual void choose_keepers(std::vector<Member> keepers) = 0;

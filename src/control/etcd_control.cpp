@@ -1,5 +1,5 @@
-// Joins a StoreAccess, which runs on the agent's thread and uses its links, to a Session. That has a
-// thread of its own, so that neither it nor the agent can hold up the other.
+// Joins a StoreAccess, which runs on the agent's thread and uses its links, to a Session. That has
+// a thread of its own, so that neither it nor the agent can hold up the other.
 #include <atomic>
 #include <thread>
 
@@ -72,6 +72,7 @@ class EtcdControl final : public Control {
   }
 
   StoreId store() const override { return access_.store(); }
+  bool is_chartered() const override { return is_chartered_; }
   bool owes_news() const override { return access_.owes_news(); }
   bool keeps_store() const override { return keeps_store_; }
   bool is_healed() const override { return is_healed_; }
@@ -107,10 +108,19 @@ class EtcdControl final : public Control {
       const std::string key = keys::unfit(self_);
       transact({.expect = {{key, 0}}, .put = {{key, reason}}}, [](bool) {});
     };
-    return {for_access(searching),       for_access(located),
+    const std::function outranked = [this] {
+      transact({.expect = {{keys::kPlan, 0}, {keys::kEnding, 0}, {keys::kAbandoned, 0}},
+                .put = {{keys::kAbandoned, ""}}},
+               [](bool) {});
+    };
+    return {for_access(searching),
+            for_access(located),
             {for_access(heard), for_access(lost)},
-            for_access(replied),         for_agent(unfit),
-            for_agent(handlers_.waiting), for_agent(handlers_.failed),
+            for_access(replied),
+            for_agent(unfit),
+            for_agent(outranked),
+            for_agent(handlers_.waiting),
+            for_agent(handlers_.failed),
             for_agent(handlers_.called)};
   }
 
@@ -140,10 +150,11 @@ class EtcdControl final : public Control {
   }
 
   void join() {
-    const std::function joined = [this](bool is_founder) {
-      handlers_.joined(is_founder);
+    const std::function joined = [this](const std::optional<control::Proposal>& founded) {
+      is_chartered_ = !founded || founded->elders.empty();
+      handlers_.joined(founded.has_value());
       std::vector<StoreEntry> early = std::exchange(early_changes_, std::nullopt).value();
-      for (StoreEntry& entry : early) handlers_.changed(std::move(entry));
+      for (StoreEntry& entry : early) take(std::move(entry));
     };
     const control::Location location{access_.store(), {.voters = access_.keepers()}};
     asio::post(loop_,
@@ -155,7 +166,11 @@ class EtcdControl final : public Control {
       asio::post(loop_, [this, list = control::read_keeper_list(entry)] { session_.adopt(list); });
     } else if (early_changes_) {
       early_changes_->push_back(std::move(entry));
+    } else if (entry.key == keys::kAbandoned) {
+      close_to_newcomers();
+      handlers_.abandoned();
     } else {
+      if (entry.key == keys::kPlan) asio::post(loop_, [this] { session_.note_plan(); });
       handlers_.changed(std::move(entry));
     }
   }
@@ -177,6 +192,7 @@ class EtcdControl final : public Control {
   control::Mailbox mailbox_;
   control::Timer turn_;
   store::StoreAccess access_;
+  bool is_chartered_ = true;
   bool is_advance_due_ = false;
   std::optional<std::vector<StoreEntry>> early_changes_{std::in_place};  // until `joined` is called
 

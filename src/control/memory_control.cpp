@@ -31,6 +31,7 @@ class MemoryControl final : public Control {
   bool owes_news() const override { return false; }
   void choose_block(std::vector<std::string>) override {}
   StoreId store() const override { return {}; }
+  bool is_chartered() const override { return true; }
   void choose_keepers(std::vector<Member>) override {}
   void close_to_newcomers() override {}
   bool keeps_store() const override { return false; }

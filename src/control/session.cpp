@@ -80,9 +80,10 @@ Session::Session(asio::io_context& loop, ControlOptions options, Handlers handle
       http_(loop, identity_),
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
-      keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
-                      options_.directory / "etcd", identity_,
-                      overload_for(options_), [this](StoreId store) { watch_member(store); }, [this] { tell_of_ended_member(); }}),
+      keeper_(http_,
+              {find_etcd(), own_.machine, own_.address, listen_address(options_),
+               options_.directory / "etcd", identity_, overload_for(options_),
+               [this](StoreId store) { watch_member(store); }, [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
   asio::post(loop, [this, &loop] {
@@ -94,7 +95,7 @@ Session::Session(asio::io_context& loop, ControlOptions options, Handlers handle
 void Session::search() {
   if (finder_ || joined()) return;
   handlers_.searching();
-  finder_.emplace(http_, greeter_, keeper_, own_, options_.join, options_.ended_stores,
+  finder_.emplace(http_, greeter_, keeper_, own_, options_,
                   StoreFinder::Handlers{[this](const auto& location) { try_store(location); },
                                         handlers_.waiting, handlers_.failed});
   for (const auto& address : address_book_.addresses()) finder_->ask(address);
@@ -138,7 +139,7 @@ void Session::try_store(const std::optional<Location>& location) {
   handlers_.located(next);
 }
 
-bool Session::join(const Location& location) {
+std::optional<Proposal> Session::join(const Location& location) {
   finder_.reset();
   if (own_.proposal && own_.proposal->store != location.store) {
     own_.proposal.reset();
@@ -151,16 +152,23 @@ bool Session::join(const Location& location) {
   healer_->choose(wanted_);
   guard_.emplace(http_, keeper_, own_.address, own_.location->keeper_list);
   call_on_join_hosts();
-  return own_.proposal && std::ranges::count(own_.proposal->founders, own_.address) > 0;
+  const bool is_founder =
+      own_.proposal && std::ranges::count(own_.proposal->founders, own_.address) > 0;
+  return is_founder ? own_.proposal : std::nullopt;
 }
 
 void Session::take_greeting(const Greeting& greeting) {
   search();  // it may be a join host, by a name that it does not know for its own
   if (!joined() && !greeting.location) handlers_.called({greeting.machine, greeting.has_job_save});
-  if (!greeting.location) return;
-  if (finder_) return finder_->ask(greeting.address);
-  if (joined() && greeting.location->store == own_.location->store)
-    adopt(greeting.location->keeper_list);
+  if (finder_ && (greeting.location || greeting.proposal)) finder_->ask(greeting.address);
+  if (!joined() || !greeting.location) return;
+  if (greeting.location->store == own_.location->store)
+    return adopt(greeting.location->keeper_list);
+  // The join hosts and the elders may each have founded one, as on two sides of a cut.
+  if (greeting.phase == Phase::kRunning && !own_.has_plan &&
+      (greeting.has_plan || greeting.location->store < own_.location->store)) {
+    handlers_.outranked();
+  }
 }
 
 void Session::adopt(const KeeperList& keeper_list) {
@@ -190,11 +198,10 @@ void Session::tell_of_ended_member() {
 
 void Session::call_on(const std::string& address) {
   if (address == own_.address || calls_.contains(address)) return;
-  calls_[address] =
-      greeter_.greet(address, kCallLimit, [this, address](Greeter::Answer answer) {
-        calls_.erase(address);
-        if (answer.greeting) take_greeting(*answer.greeting);
-      });
+  calls_[address] = greeter_.greet(address, kCallLimit, [this, address](Greeter::Answer answer) {
+    calls_.erase(address);
+    if (answer.greeting) take_greeting(*answer.greeting);
+  });
 }
 
 // Join hosts that come back with empty disks know nobody but each other, and would found a second

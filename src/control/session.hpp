@@ -23,6 +23,7 @@ class Session {
     MemberWatch::Handlers member;
     MemberClient::Replied replied;
     std::function<void(const std::string& reason)> unfit;  // to be a keeper
+    std::function<void()> outranked;                       // by another store
     std::function<void(std::string)> waiting;              // these three as in ControlHandlers
     std::function<void(std::string)> failed;
     std::function<void(CallingHost)> called;
@@ -32,8 +33,9 @@ class Session {
   Session(asio::io_context& loop, ControlOptions options, Handlers handlers);
 
   void search();  // a join host does so unasked
-  // A store has answered. Returns whether this machine is one of its founders.
-  bool join(const Location& location);
+  // A store has answered. Returns its proposal, if this machine is one of the founders.
+  std::optional<Proposal> join(const Location& location);
+  void note_plan() { own_.has_plan = true; }
   void adopt(const KeeperList& keeper_list);
   void search_again();  // while no keeper can be heard
 

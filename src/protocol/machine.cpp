@@ -100,8 +100,8 @@ class Machine::Parts {
   std::optional<PodMember> pod_member_;
   std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
   std::map<Pod, PodView> early_views_;                // that came before the plan
-  effect::ChooseKeepers keepers_;  // as last chosen
-  std::set<MachineId> unfit_keepers_;  // also those that came before the plan
+  effect::ChooseKeepers keepers_;                     // as last chosen
+  std::set<MachineId> unfit_keepers_;                 // also those that came before the plan
   MachineId root_{};
 
   Departure departure_{context_, self_.files};

@@ -23,8 +23,8 @@ using namespace std::chrono_literals;
 class LinkedControl {
  public:
   LinkedControl(asio::io_context& loop, const ControlOptions& options, ControlHandlers handlers)
-      : network_(loop, JobKey::load(options.key_file), {parse_address(options.self.address).value()},
-                 heap(),
+      : network_(loop, JobKey::load(options.key_file),
+                 {parse_address(options.self.address).value()}, heap(),
                  {[this](const Frame& frame) { control_->receive(frame); },
                   [this](const std::string& address) { control_->note_refused(address); }}) {
     handlers.transmit = std::bind_front(&Network::send, &network_);
@@ -51,6 +51,7 @@ class Fleet : public testing::Test {
     std::string waiting;
     std::string failure;
     std::map<MachineId, bool> callers;
+    bool was_abandoned = false;
   };
 
   Fleet() { JobKey::generate().save(root_ / "key"); }
@@ -82,10 +83,12 @@ class Fleet : public testing::Test {
     const auto linked = std::make_shared<LinkedControl>(
         loop_, options,
         ControlHandlers{[&agent](bool founder) { agent.founder = founder; },
-         [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
-         [&agent](const std::string& reason) { agent.waiting = reason; },
-         [&agent](const std::string& message) { agent.failure = message; },
-         [&agent](CallingHost host) { agent.callers[host.id] = host.has_job_save; }});
+                        [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
+                        [&agent](const std::string& reason) { agent.waiting = reason; },
+                        [&agent](const std::string& message) { agent.failure = message; },
+                        [&agent](CallingHost host) { agent.callers[host.id] = host.has_job_save; },
+                        {},
+                        [&agent] { agent.was_abandoned = true; }});
     agent.control = {linked, linked->get()};
   }
 

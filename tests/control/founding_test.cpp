@@ -2,6 +2,7 @@
 
 #include "fleet.hpp"
 #include "model/errors.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::control {
 namespace {
@@ -122,6 +123,42 @@ TEST_F(Founding, AnEndingRunTrapsNobodyAndCannotTouchTheNext) {
   loop_.run_for(1s);
   EXPECT_FALSE(answered);
   EXPECT_TRUE(list(0, "").empty());
+}
+
+class Elders : public Fleet {
+ protected:
+  void launch_elder(int machine) {
+    ControlOptions given = options(machine);
+    for (int elder = 2; elder < 7; ++elder) given.elders.push_back(address(elder));
+    launch(machine, given);
+  }
+};
+
+TEST_F(Elders, AMajorityFoundsWithoutTheJoinHostsAndThoseJoinLater) {
+  for (int machine : {3, 4}) launch_elder(machine);
+  await("a complaint", [&] { return !agents_[3].waiting.empty(); });
+  EXPECT_FALSE(agents_[3].control->keeps_store());
+  launch_elder(6);
+  await_joined();
+  EXPECT_TRUE(all([](Agent& agent) { return *agent.founder && !agent.control->is_chartered(); }));
+  step(3);
+  start({0, 1});
+  step(0);
+}
+
+TEST_F(Elders, AStoreWithoutAPlanGivesWayToOneThatHasOne) {
+  ControlOptions lone = options(8);
+  lone.join = {address(8)};
+  launch(8, lone);
+  for (int machine : {3, 4, 5}) launch_elder(machine);
+  await_joined();
+  ASSERT_TRUE(transact(8, {.put = {{keys::kPlan, ""}}}));
+
+  lone = options(0);
+  lone.hints = {address(8)};
+  launch(0, lone);
+  await("the end of the elders' store", [&] { return agents_[5].was_abandoned; });
+  EXPECT_FALSE(agents_[8].was_abandoned);
 }
 
 TEST_F(Founding, AWrongKeyIsNamedAndGetsNothing) {

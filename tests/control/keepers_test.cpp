@@ -118,7 +118,8 @@ TEST_F(Keepers, AreReplacedInTurnByMachinesThatComeBackWiped) {
   step(0);
 }
 
-// An agent whose links and calls run only while the test turns its loop. Its member runs all the time.
+// An agent whose links and calls run only while the test turns its loop. Its member runs all the
+// time.
 struct Sleeper {
   explicit Sleeper(const ControlOptions& options)
       : control(loop, options,

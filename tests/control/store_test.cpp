@@ -88,8 +88,10 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   choose({0, 1, 2});
   const Gateway gateway(locate().store);
   const auto send = [&](const Transaction& transaction, std::uint64_t sequence) {
-    const std::vector<store::Call> calls{{{}, store::Write{{MachineId{1}, 0, sequence}, transaction}}};
-    const auto replies = gateway.replies(calls, ask_etcd(0, "/v3/kv/txn", gateway.batch(calls)).value());
+    const std::vector<store::Call> calls{
+        {{}, store::Write{{MachineId{1}, 0, sequence}, transaction}}};
+    const auto replies =
+        gateway.replies(calls, ask_etcd(0, "/v3/kv/txn", gateway.batch(calls)).value());
     return replies.empty() ? std::nullopt : std::optional(replies.front().applied);
   };
   const Transaction create{.expect = {{"key", 0}}, .put = {{"key", "x"}}};
@@ -145,7 +147,8 @@ TEST_F(Store, CallsShareRequestsAndEachRaceAmongThemHasOneWinner) {
   }
   client.call(calls);
   await("the replies", [&] { return outcomes.size() == calls.size(); });
-  for (const auto& [id, applied] : outcomes) EXPECT_NE(applied, outcomes.at(store::CallId{index(id) ^ 1}));
+  for (const auto& [id, applied] : outcomes)
+    EXPECT_NE(applied, outcomes.at(store::CallId{index(id) ^ 1}));
   EXPECT_EQ(list(1, "key/").size(), 100);
   EXPECT_LE(revision() - before, 4);
 }

@@ -63,7 +63,9 @@ class Envoys : public testing::Test {
     bool is_answered = false;
     machines_.at(caller).access->transact(
         {.put = {{key, value}}}, [&](bool) { is_answered = true; }, now_);
-    const auto has_heard = [&](const Machine& one) { return std::ranges::count(one.heard, key) > 0; };
+    const auto has_heard = [&](const Machine& one) {
+      return std::ranges::count(one.heard, key) > 0;
+    };
     return await([&] { return is_answered && all(has_heard); });
   }
 
@@ -79,7 +81,8 @@ class Envoys : public testing::Test {
   Reply serve(const Call& call) {
     ++calls_;
     const auto* write = std::get_if<Write>(&call.request);
-    if (write == nullptr) return {call.id, false, store_.list(std::get<Listing>(call.request).prefix)};
+    if (write == nullptr)
+      return {call.id, false, store_.list(std::get<Listing>(call.request).prefix)};
     if (tickets_.insert(write->ticket).second) announce(store_.apply(write->transaction).value());
     return {call.id, true};
   }
@@ -180,7 +183,8 @@ TEST_F(Envoys, MergeEqualListings) {
   start();
   int answers = 0;
   for (const int member : {12, 16, 20, 24, 28}) {
-    machines_[member].access->list("key", [&](const auto&) { ++answers; }, now_);
+    machines_[member].access->list(
+        "key", [&](const auto&) { ++answers; }, now_);
   }
   await([&] { return answers == 5; });
   EXPECT_LE(calls_, kEnvoys);
@@ -188,12 +192,14 @@ TEST_F(Envoys, MergeEqualListings) {
 
 TEST_F(Envoys, NeverAnswerWithAListingFromBeforeTheQuestion) {
   start();
-  machines_[12].access->list("key", [](const auto&) {}, now_);
+  machines_[12].access->list(
+      "key", [](const auto&) {}, now_);
   await([&] { return calls_ == 1; });
   store_.apply({.put = {{"key", "x"}}});
   std::vector<std::size_t> sizes;
   for (const int asker : {0, 4, 8, 16, 20, 24}) {
-    machines_[asker].access->list("key", [&](const auto& all) { sizes.push_back(all.size()); }, now_);
+    machines_[asker].access->list(
+        "key", [&](const auto& all) { sizes.push_back(all.size()); }, now_);
   }
   await([&] { return sizes.size() == 6; });
   EXPECT_EQ(sizes, std::vector<std::size_t>(6, 1));
@@ -203,7 +209,8 @@ TEST_F(Envoys, AllRepeatsOfAWriteHaveOneTicket) {
   start();
   loses_replies_ = true;
   for (int repeat = 0; repeat < 30; ++repeat) {
-    machines_[12].access->transact({.put = {{"key", "x"}}}, [](bool) {}, now_);
+    machines_[12].access->transact(
+        {.put = {{"key", "x"}}}, [](bool) {}, now_);
     run_for(100ms);
   }
   EXPECT_GT(calls_, kEnvoys);
@@ -214,7 +221,8 @@ TEST_F(Envoys, LargeNewsComesOnceAndInOneOrder) {
   start();
   const std::string large(600'000, 'x');
   for (const int caller : {13, 14, 15}) {
-    machines_[caller].access->transact({.put = {{"job/" + std::to_string(caller), large}}}, [](bool) {}, now_);
+    machines_[caller].access->transact(
+        {.put = {{"job/" + std::to_string(caller), large}}}, [](bool) {}, now_);
   }
   await([&] { return all([](const Machine& machine) { return machine.heard.size() == 3; }); });
   EXPECT_TRUE(all([&](const Machine& machine) { return machine.heard == machines_[0].heard; }));

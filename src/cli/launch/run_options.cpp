@@ -122,7 +122,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--domain", options.domain, "Its failure domain (default: its address)")
       ->type_name("NAME");
   app.add_option("--name", options.name, "In messages (default: its host name)")->type_name("NAME");
-  app.add_option("--peers", options.peer_file, "Every machine's address, one a line. For large jobs")
+  app.add_option("--peers", options.peer_file,
+                 "Every machine's address, one a line. For large jobs")
       ->check(CLI::ExistingFile);
   app.add_flag("--standby", options.standby, "Be a spare if the job can do without it");
 

@@ -96,7 +96,8 @@ Json Gateway::batch(const std::vector<store::Call>& calls) const {
     if (const auto* write = std::get_if<store::Write>(&call.request)) {
       operations.push_back({{"request_txn", transaction_once(*write)}});
     } else {
-      operations.push_back({{"request_range", range(std::get<store::Listing>(call.request).prefix)}});
+      operations.push_back(
+          {{"request_range", range(std::get<store::Listing>(call.request).prefix)}});
     }
   }
   return {{"success", std::move(operations)}};

@@ -52,7 +52,8 @@ int limit_silence(void*, curl_socket_t socket, curlsocktype) {
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(kIdleBeforeProbes / 1s));
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>((kIdleBeforeProbes + kUnansweredProbes) / 1ms));
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT,
+      static_cast<int>((kIdleBeforeProbes + kUnansweredProbes) / 1ms));
   return CURL_SOCKOPT_OK;
 }
 
@@ -104,8 +105,7 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
     started_ = now();
     curl_multi_add_handle(client_.multi_.get(), easy_);
     if (received_) return;
-    watch(standstill_, kLongestStandstill,
-          [this] { finish(CURLE_OPERATION_TIMEDOUT); });
+    watch(standstill_, kLongestStandstill, [this] { finish(CURLE_OPERATION_TIMEDOUT); });
   }
 
   void start_timeout(Duration timeout) {

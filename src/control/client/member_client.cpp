@@ -57,7 +57,8 @@ std::vector<store::Call> MemberClient::take_batch(Queue& queue) {
   std::vector<store::Call> batch;
   std::set<std::string> taken;
   std::size_t bytes = 0;
-  for (auto next = queue.waiting.begin(); next != queue.waiting.end() && batch.size() < kMostCalls;) {
+  for (auto next = queue.waiting.begin();
+       next != queue.waiting.end() && batch.size() < kMostCalls;) {
     const auto one = next++;
     std::set<std::string> keys = keys_of(one->second);
     if (std::ranges::any_of(keys, [&](const auto& key) { return taken.contains(key); })) continue;

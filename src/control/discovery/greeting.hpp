@@ -42,7 +42,8 @@ struct Proposal {
   StoreId store{};
   std::vector<MachineId> signatories;
   std::vector<std::string> founders;  // the addresses of the first few signatories
-  POLDER_FIELDS(store, signatories, founders)
+  std::vector<std::string> elders;    // if they sign in place of the join hosts
+  POLDER_FIELDS(store, signatories, founders, elders)
 };
 
 enum class Phase : std::uint8_t {
@@ -60,7 +61,10 @@ struct Greeting {
   std::optional<Proposal> proposal;  // that it has signed
   std::optional<Location> location;  // only once that store has answered this very agent
   bool has_job_save = false;         // as in its options
-  POLDER_FIELDS(machine, address, phase, proposal, location, has_job_save)
+  bool has_plan = false;             // its store
+  bool turns_to_elders = false;      // for want of join hosts
+  POLDER_FIELDS(machine, address, phase, proposal, location, has_job_save, has_plan,
+                turns_to_elders)
 };
 
 }  // namespace polder::control

@@ -34,8 +34,13 @@ constexpr int kLimitsIfIntact = 6;
 // How long a majority waits for the other join hosts. Two founders cannot survive a crash.
 constexpr Duration kStragglerLimit = 500ms;
 
+// For how long too few join hosts must answer before the elders are asked.
+constexpr Duration kJoinHostsLimit = 1s;
+
 // An earlier job with its own key may still be leaving those ports.
 constexpr Duration kStrangerLimit = 2s;
+
+std::size_t majority_of(const std::vector<std::string>& hosts) { return hosts.size() / 2 + 1; }
 
 StoreId random_store_id() {
   std::random_device random;
@@ -56,18 +61,21 @@ bool leads_to(asio::io_context& loop, const std::string& address, const std::str
 }
 
 StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-                         std::vector<std::string> join, std::set<StoreId> shunned, Handlers handlers)
+                         const ControlOptions& options, Handlers handlers)
     : http_(http),
       loop_(http.loop()),
       greeter_(greeter),
       keeper_(keeper),
       own_(own),
-      join_(std::move(join)),
+      join_(options.join),
+      elders_(options.elders),
       handlers_(std::move(handlers)),
-      shunned_(std::move(shunned)),
-      next_report_(loop_) {
+      shunned_(options.ended_stores),
+      next_report_(loop_),
+      elders_due_(loop_) {
   for (const auto& address : join_) ask(address);
   next_report_.start(kReportInterval, [this] { report_waiting(); });
+  elders_due_.start(kJoinHostsLimit, [this] { choose_council(); });  // even if all are silent
 }
 
 void StoreFinder::ask(const std::string& address) {
@@ -77,20 +85,20 @@ void StoreFinder::ask(const std::string& address) {
 }
 
 void StoreFinder::greet(const std::string& address, Contact& contact) {
-  contact.request =
-      greeter_.greet(address, kGreetingLimit, [&, this](Greeter::Answer answer) {
-        if (failed_) return;
-        contact.answer = std::move(answer);
-        contact.next.start(pause(address), [&, this] { greet(address, contact); });
-        reconsider();
-      });
+  contact.request = greeter_.greet(address, kGreetingLimit, [&, this](Greeter::Answer answer) {
+    if (failed_) return;
+    contact.answer = std::move(answer);
+    contact.next.start(pause(address), [&, this] { greet(address, contact); });
+    reconsider();
+  });
 }
 
 // The few join hosts negotiate quickly. The envoys ask less often the longer they wait,
 // and the slower the answers are.
 Duration StoreFinder::pause(const std::string& address) const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
-  if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
+  if (std::ranges::count(greetings_of(council()), own_.machine, &Greeting::machine) > 0)
+    return pause;
   // So it is among the callers that join hosts which have just started will wait for.
   const Duration lag = std::min(http_.lag(url_of(address, Service::kGreeter)), kLongestPause);
   return (live_run() ? 8 * pause : std::min(8 * pause, kCallInterval)) + lag;
@@ -104,6 +112,7 @@ void StoreFinder::reconsider() {
   }
   if (own_.proposal && shunned_.contains(own_.proposal->store)) abandon_proposal();
   if (const auto live = live_run()) return follow(*live);
+  choose_council();
   negotiate();
   check_key();
 }
@@ -116,6 +125,18 @@ void StoreFinder::follow(const Location& live) {
   if (!own_.proposal) sign_if_named(live.store);
   if (own_.proposal) found();
   handlers_.try_store(live);
+}
+
+void StoreFinder::choose_council() {
+  const bool is_short = greetings_of(join_).size() < majority_of(join_);
+  short_since_ = is_short ? std::optional(short_since_.value_or(now())) : std::nullopt;
+  own_.turns_to_elders = is_short && !elders_.empty() && now() >= *short_since_ + kJoinHostsLimit;
+  for (const std::string& address : council()) ask(address);
+}
+
+const std::vector<std::string>& StoreFinder::council() const {
+  if (own_.proposal) return own_.proposal->elders.empty() ? join_ : own_.proposal->elders;
+  return own_.turns_to_elders ? elders_ : join_;
 }
 
 void StoreFinder::negotiate() {
@@ -137,17 +158,18 @@ void StoreFinder::negotiate() {
   if (!own_.proposal) propose_if_first();
   if (!own_.proposal) return;
 
-  const std::size_t signatures = std::ranges::count_if(join_hosts(), [&](const Greeting* host) {
-    return host->proposal && host->proposal->store == own_.proposal->store;
-  });
-  if (signatures < majority()) return;
+  const std::size_t signatures =
+      std::ranges::count_if(greetings_of(council()), [&](const Greeting* host) {
+        return host->proposal && host->proposal->store == own_.proposal->store;
+      });
+  if (signatures < majority_of(council())) return;
   found();
   handlers_.try_store(Location{own_.proposal->store, 0, {.voters = own_.proposal->founders}});
 }
 
 // Then its members are probably only slow, and would be no faster in a new one.
 bool StoreFinder::is_founding_intact() const {
-  const auto hosts = join_hosts();
+  const auto hosts = greetings_of(council());
   return keeper_.complaint().empty() &&
          std::ranges::all_of(own_.proposal->founders, [&](const std::string& founder) {
            const auto host = std::ranges::find(hosts, founder, &Greeting::address);
@@ -157,7 +179,7 @@ bool StoreFinder::is_founding_intact() const {
 }
 
 void StoreFinder::sign_if_named(std::optional<StoreId> only) {
-  for (const Greeting* host : join_hosts()) {
+  for (const Greeting* host : greetings()) {
     const auto& proposal = host->proposal;
     if (proposal && proposal->store == only.value_or(proposal->store) &&
         !shunned_.contains(proposal->store) &&
@@ -168,17 +190,18 @@ void StoreFinder::sign_if_named(std::optional<StoreId> only) {
 }
 
 void StoreFinder::propose_if_first() {
-  auto willing = join_hosts();
+  auto willing = greetings_of(council());
   std::erase_if(willing, [](const Greeting* host) {
     return host->phase != Phase::kWilling || host->proposal;
   });
-  if (willing.size() < majority()) return majority_since_.reset();
+  if (willing.size() < majority_of(council())) return majority_since_.reset();
   if (!majority_since_) majority_since_ = now();
-  if (willing.front()->machine != own_.machine) return;
-  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit)
-    return;
+  const auto first = std::ranges::find(willing, own_.turns_to_elders, &Greeting::turns_to_elders);
+  if (first == willing.end() || (*first)->machine != own_.machine) return;
+  if (willing.size() < council().size() && now() < *majority_since_ + kStragglerLimit) return;
 
   Proposal proposal{.store = random_store_id()};
+  if (own_.turns_to_elders) proposal.elders = elders_;
   for (const Greeting* host : willing) {
     proposal.signatories.push_back(host->machine);
     if (proposal.founders.size() < kMaxFounders) proposal.founders.push_back(host->address);
@@ -189,6 +212,7 @@ void StoreFinder::propose_if_first() {
 void StoreFinder::sign(Proposal proposal) {
   own_.proposal = std::move(proposal);
   signed_at_ = now();
+  for (const std::string& address : council()) ask(address);
 }
 
 void StoreFinder::found() {
@@ -209,7 +233,7 @@ void StoreFinder::check_key() {
     const auto& answer = contacts_.at(address).answer;
     if (answer && answer->stranger) strangers.push_back(address);
   }
-  if (join_.size() - strangers.size() >= majority()) return strangers_since_.reset();
+  if (join_.size() - strangers.size() >= majority_of(join_)) return strangers_since_.reset();
   if (!strangers_since_) strangers_since_ = now();
   if (now() < *strangers_since_ + kStrangerLimit) return;
   fail(fmt::format(
@@ -233,10 +257,11 @@ void StoreFinder::report_waiting() {
       absent.push_back(address + " is still ending a run");
     }
   }
-  handlers_.waiting(join_.size() - absent.size() >= majority()
+  handlers_.waiting(join_.size() - absent.size() >= majority_of(join_)
                         ? "the --join hosts are starting the control store"
-                        : fmt::format("{} of the {} --join hosts must be up, but {}", majority(),
-                                      join_.size(), fmt::join(absent, ", and ")));
+                        : fmt::format("{} of the {} --join hosts must be up, but {}",
+                                      majority_of(join_), join_.size(),
+                                      fmt::join(absent, ", and ")));
 }
 
 void StoreFinder::fail(std::string message) {
@@ -258,9 +283,10 @@ std::vector<const Greeting*> StoreFinder::greetings() const {
 }
 
 // An agent learns that it is a join host by hearing itself answer, whatever name the list uses.
-std::vector<const Greeting*> StoreFinder::join_hosts() const {
+std::vector<const Greeting*> StoreFinder::greetings_of(
+    const std::vector<std::string>& addresses) const {
   std::vector<const Greeting*> hosts;
-  for (const auto& address : join_) {
+  for (const auto& address : addresses) {
     const auto& answer = contacts_.at(address).answer;
     if (!answer || !answer->greeting) continue;
     const MachineId machine = answer->greeting->machine;

@@ -1,9 +1,11 @@
-// Finds the live run's store, or agrees with the other join hosts to found one.
+// Finds the live run's store, or agrees with the other join hosts to found one. If most of those
+// do not answer, the elders of a saved job take their place.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "control/control.hpp"
 #include "control/discovery/greeter.hpp"
 #include "control/keepers/keeper.hpp"
 
@@ -27,7 +29,7 @@ class StoreFinder {
   };
 
   StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-              std::vector<std::string> join, std::set<StoreId> shunned, Handlers handlers);
+              const ControlOptions& options, Handlers handlers);
 
   void ask(const std::string& address);
 
@@ -45,6 +47,7 @@ class StoreFinder {
 
   void reconsider();
   void follow(const Location& live);
+  void choose_council();
   void negotiate();
   bool is_founding_intact() const;
   void sign_if_named(std::optional<StoreId> only);
@@ -57,9 +60,10 @@ class StoreFinder {
   void fail(std::string message);
 
   std::vector<const Greeting*> greetings() const;
-  std::vector<const Greeting*> join_hosts() const;  // that answer, in order, each machine once
+  // Those of them that answer, in order, each machine once.
+  std::vector<const Greeting*> greetings_of(const std::vector<std::string>& addresses) const;
+  const std::vector<std::string>& council() const;  // a majority of whom found a store
   std::optional<Location> live_run() const;
-  std::size_t majority() const { return join_.size() / 2 + 1; }
 
   HttpClient& http_;
   asio::io_context& loop_;
@@ -67,10 +71,12 @@ class StoreFinder {
   Keeper& keeper_;
   Greeting& own_;
   std::vector<std::string> join_;
+  std::vector<std::string> elders_;
   Handlers handlers_;
   std::map<std::string, Contact> contacts_;
   std::set<StoreId> shunned_;  // ending, or never came to life
   Time started_ = now();
+  std::optional<Time> short_since_ = started_;  // of join hosts
   std::optional<Time> majority_since_;
   std::optional<Time> strangers_since_;
   Time signed_at_;
@@ -78,6 +84,7 @@ class StoreFinder {
   bool founded_ = false;  // the signed proposal has been acted on
   bool failed_ = false;
   Timer next_report_;
+  Timer elders_due_;
 };
 
 }  // namespace polder::control

@@ -137,8 +137,7 @@ Command Keeper::command(StoreId store, const std::vector<std::string>& members,
   for (const auto& member : members) {
     peers.push_back(member + "=" + url_of(member, Service::kEtcdPeers));
   }
-  set("election-timeout",
-      std::to_string(kElectionTimeout * options_.overload / 1ms));
+  set("election-timeout", std::to_string(kElectionTimeout * options_.overload / 1ms));
   set("name", options_.address);
   set("data-dir", options_.directory.native());
   set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));

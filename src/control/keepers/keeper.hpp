@@ -57,7 +57,7 @@ class Keeper {
   HttpClient& http_;
   Options options_;
   std::optional<Command> command_;  // of the member whose data is in the directory
-  StoreId store_{};  // likewise
+  StoreId store_{};                 // likewise
   std::unique_ptr<Process> process_;
   EtcdMemberId last_invited_{};
   EtcdComplaint heard_;

@@ -35,14 +35,15 @@ void Applicant::receive(const input::StoreListed& listing) {
 
 void Applicant::consider(const std::vector<StoreEntry>& listing) {
   const Duration took = context_.now - std::exchange(listing_since_, {}).value_or(context_.now);
-  planning_.hold_until(context_.now + std::clamp<Duration>(kRestsForAListing * took, kPatience, kReminder));
+  planning_.hold_until(context_.now +
+                       std::clamp<Duration>(kRestsForAListing * took, kPatience, kReminder));
   std::vector<Volunteer> volunteers;
   for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
   if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
   const auto drawn = draw_up_plan(context_.settings, std::move(volunteers),
                                   context_.now - volunteers_.second, index(context_.self.id));
   // Several founders may draw at once. The store lets one of them decide.
-  Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
+  Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}, {keys::kAbandoned, 0}}, {}, {}};
   if (const auto* plan = std::get_if<Plan>(&drawn)) {
     const Seating saved(context_.settings.shape, plan->former_seat_count.value_or(plan->machines));
     transaction.put = entries_of(*plan, saved, watched_pods(context_.settings));

@@ -90,7 +90,8 @@ Calls::Askers Calls::remove(CallId id) {
 std::function<void()> Calls::settle(Reply reply, Outbox& outbox) {
   if (!pending_.contains(reply.id)) return {};
   Askers askers = remove(reply.id);
-  for (const auto& [address, id] : askers.others) outbox[address].replies.emplace_back(reply).id = id;
+  for (const auto& [address, id] : askers.others)
+    outbox[address].replies.emplace_back(reply).id = id;
   if (!askers.own) return {};
   return [replied = std::move(askers.own), reply = std::move(reply)]() mutable {
     replied(std::move(reply));
@@ -115,7 +116,8 @@ std::vector<Calls::Attempt> Calls::take_due(const Ways& ways) {
     const std::vector<std::string>& open = pending.askers.own ? ways.for_own : ways.for_others;
     std::vector<std::string>& tried = pending.tried;
     const auto last = tried.empty() ? std::nullopt : std::optional(tried.back());
-    if (open.empty() || (now_ < pending.due && std::ranges::count(open, last.value()) > 0)) continue;
+    if (open.empty() || (now_ < pending.due && std::ranges::count(open, last.value()) > 0))
+      continue;
 
     auto way = std::ranges::find_if(
         open, [&](const std::string& one) { return std::ranges::count(tried, one) == 0; });

@@ -111,10 +111,10 @@ void StoreAccess::settle(Reply reply) {
 }
 
 Standing StoreAccess::standing() const {
-  const Reach reach = !has_joined_                               ? Reach::kNone
-                      : has_own_member_                          ? Reach::kKeeper
+  const Reach reach = !has_joined_                              ? Reach::kNone
+                      : has_own_member_                         ? Reach::kKeeper
                       : uplinks_.best_reach() == Reach::kKeeper ? Reach::kEnvoy
-                                                                 : Reach::kNone;
+                                                                : Reach::kNone;
   return {reach, is_closed_ || watched_.contains(keys::kEnding), options_.has_job_save};
 }
 

@@ -68,9 +68,9 @@ class Uplinks {
   std::string self_;
   const Time& now_;
   std::vector<std::string> block_;
-  std::size_t place_ = 0;        // in the block, or else its size
+  std::size_t place_ = 0;         // in the block, or else its size
   std::size_t envoys_ = kEnvoys;  // how many of the block are taken for envoys
-  ConditionTimer unheard_;       // since the last one was added
+  ConditionTimer unheard_;        // since the last one was added
   bool is_envoy_ = false;
   std::vector<std::string> keepers_;
   std::map<std::string, Link> links_;

@@ -5,6 +5,7 @@
 #include <ifaddrs.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/udp.hpp>
@@ -57,9 +58,13 @@ std::vector<std::string> local_ips() {
 std::optional<std::string> local_ip_towards(const std::string& host) {
   asio::io_context loop;
   std::error_code error;
-  for (const auto& entry : asio::ip::udp::resolver(loop).resolve(host, "9", {}, error)) {
+  const auto found = asio::ip::udp::resolver(loop).resolve(host, "9", {}, error);
+  std::vector<asio::ip::udp::endpoint> endpoints(found.begin(), found.end());
+  // An agent gives its peers one address, and some of them may have no IPv6.
+  std::ranges::stable_partition(endpoints, [](const auto& one) { return one.address().is_v4(); });
+  for (const auto& endpoint : endpoints) {
     asio::ip::udp::socket socket(loop);
-    socket.connect(entry.endpoint(), error);  // for UDP, this only picks a route
+    socket.connect(endpoint, error);  // for UDP, this only picks a route
     if (!error) return socket.local_endpoint().address().to_string();
   }
   return std::nullopt;

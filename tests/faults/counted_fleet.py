@@ -1,0 +1,125 @@
+"""Many agents in one private network namespace, whose firewall counts who dials whom.
+
+Each agent has an address of its own, and a group id by which the firewall knows its connections.
+The join hosts, which keep the store, are the first three machines. They share one core.
+"""
+
+import json
+import os
+import subprocess
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from faults.namespaces import Namespace
+from local_cluster import program, run
+
+FIRST_GROUP = 20000
+FIRST_PORT = 2000
+PORTS_PER_AGENT = 4
+LINKS, GREETER, ETCD_CLIENTS = 0, 1, 2
+JOIN_HOSTS = range(3)
+
+# The first packets between two machines are lost, as in a large virtual network.
+RULES = """table ip fleet {{
+  set dialled {{ typeof meta skgid . tcp dport; flags dynamic; size 4000000; }}
+  set known {{ typeof meta skgid . ip daddr; flags dynamic; size 4000000; }}
+  set waking {{ typeof meta skgid . ip daddr; flags dynamic, timeout; timeout {cold_ms}ms;
+                size 4000000; }}
+  set sent {{ typeof meta skgid; flags dynamic; size 65535; }}
+  chain out {{
+    type filter hook output priority 0;
+    tcp flags psh update @sent {{ meta skgid counter }}
+    tcp flags != syn accept
+    add @dialled {{ meta skgid . tcp dport }}
+    meta skgid . ip daddr != @known add @waking {{ meta skgid . ip daddr }}
+    add @known {{ meta skgid . ip daddr }}
+    meta skgid . ip daddr @waking drop
+  }}
+}}"""
+
+
+def host(number):
+    return f"10.9.{100 + number // 100}.{100 + number % 100}"
+
+
+def port(number):
+    return FIRST_PORT + PORTS_PER_AGENT * number
+
+
+def address(number):
+    return f"{host(number)}:{port(number)}"
+
+
+class CountedFleet(Namespace):
+    def __init__(self, start_job, folder, pods, pod_size, cold_ms):
+        super().__init__()
+        self.machines = pods * pod_size
+        self.numbers = range(self.machines + pods)
+        self.agents = {}
+        self._start_job, self._folder = start_job, folder
+        self._options = (
+            f"--shape {pods}x{pod_size} --machines {self.machines} --key {folder}/key --page off"
+            f" --join {','.join(map(address, JOIN_HOSTS))} --peers {folder}/peers"
+        )
+        assert run(program("polder"), "keygen", folder / "key").status == 0
+        (folder / "peers").write_text("".join(f"{address(n)}\n" for n in self.numbers))
+        self.ip("link set lo up", "route add local 10.9.0.0/16 dev lo")
+        own = ", ".join(f"{FIRST_GROUP + n} . {host(n)}" for n in self.numbers)
+        self.nft(RULES.format(cold_ms=cold_ms), f"add element ip fleet known {{ {own} }}")
+
+    def start(self, numbers, options, command):
+        first, *others = sorted(os.sched_getaffinity(0))
+        for number in numbers:
+            cores = [first] if number in JOIN_HOSTS else others or [first]
+            self.agents[number] = self._start_job(
+                f"{self._options} {options} --address {host(number)} --port {port(number)}"
+                f" --name m{number} {'--standby' * (number >= self.machines)}",
+                *command,
+                directory=self._folder / f"m{number}",
+                prefix=[
+                    *self.prefix,
+                    *f"setpriv --regid {FIRST_GROUP + number} --clear-groups".split(),
+                    *("taskset", "-c", ",".join(map(str, cores))),
+                ],
+            )
+
+    def _elements(self, name):
+        listing = subprocess.check_output([*self.prefix, *"nft -j list set ip fleet".split(), name])
+        return json.loads(listing)["nftables"][1]["set"].get("elem", [])
+
+    def dialled(self, *services):
+        """The pairs of a caller and another machine."""
+        pairs = set()
+        for element in self._elements("dialled"):
+            group, number = element["concat"]
+            called, service = divmod(number - FIRST_PORT, PORTS_PER_AGENT)
+            if service in services and called != group - FIRST_GROUP:
+                pairs.add((group - FIRST_GROUP, called))
+        return pairs
+
+    def peers(self):
+        peers = defaultdict(set)
+        for caller, called in self.dialled(*range(PORTS_PER_AGENT)):
+            peers[caller].add(called)
+            peers[called].add(caller)
+        return peers
+
+    def messages(self):
+        """How many writes to sockets each machine has made."""
+        counted = (element["elem"] for element in self._elements("sent"))
+        return {one["val"] - FIRST_GROUP: one["counter"]["packets"] for one in counted}
+
+    def forget(self):
+        self.nft("flush set ip fleet dialled", "flush set ip fleet sent")
+
+    def processor_seconds(self, number):
+        """Of a machine's agent and its member of the store, so far."""
+        own = [self.agents[number].launcher.pid]
+        for children in Path(f"/proc/{own[0]}/task").glob("*/children"):
+            own += [
+                int(pid)
+                for pid in children.read_text().split()
+                if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"
+            ]
+        return sum(time.clock_gettime(~pid << 3 | 2) for pid in own)  # as clock_getcpuclockid

@@ -1,0 +1,95 @@
+"""A fleet with cold links starts, loses a machine in every pod, stops, resumes and finishes."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+
+from faults.counted_fleet import ETCD_CLIENTS, JOIN_HOSTS, CountedFleet
+from faults.injuries import HALTED, polder
+from faults.mixer import Mixer
+from local_cluster import ROOT, program, run
+
+POD_OF_THE_TARGET = 64
+
+
+def is_protected(status):
+    return status["state"] == "running" and all(pod["protected"] for pod in status["pods"])
+
+
+def seated(status, pod):
+    return {int(machine["id"][1:]) for machine in status["machines"] if machine["pod"] == pod}
+
+
+def live_through_faults(fleet, options, command, reached):
+    """Calls `reached` with each stage. Returns the resumed run's root, and the output before it."""
+    fleet.start(fleet.numbers, options, command)
+    root = fleet.agents[0]
+    status = root.wait_for(lambda s: is_protected(s) and s["superstep"] > 0, "the start")
+    reached("start", status)
+
+    victims = {max(seated(status, pod["id"])) for pod in status["pods"]}
+    for victim in victims:
+        os.killpg(fleet.agents[victim].launcher.pid, signal.SIGSTOP)
+    status = root.wait_for(
+        lambda s: is_protected(s) and not any(victims & seated(s, p["id"]) for p in s["pods"]),
+        "the repair",
+    )
+    reached("crashes", status)
+
+    survivors = [number for number in fleet.numbers if number not in victims]
+    assert polder("stop", root).status == 0
+    assert {fleet.agents[number].finish().status for number in survivors} == {HALTED}
+    saved = root.status()["saved"]
+    reached("stop", status)
+
+    fleet.start(survivors, options, command)
+    status = fleet.agents[0].wait_for(is_protected, "the resume")
+    assert status["resumed_from"] == saved > 0
+    reached("resume", status)
+    return fleet.agents[0], root.stdout
+
+
+@pytest.mark.long
+def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job, tmp_path):
+    mixer = Mixer(tmp_path / "mixer", "2x7")
+    with contextlib.closing(CountedFleet(start_job, tmp_path, 2, 7, cold_ms=100)) as fleet:
+
+        def check(stage, status):
+            assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} == set(JOIN_HOSTS)
+
+        root, earlier = live_through_faults(fleet, "--dead-after 3", mixer.command, check)
+        mixer.finish(root, earlier, epochs_to_go=30)
+
+
+def test_a_forecast_on_pods_of_64(as_root, request, start_job, tmp_path, record_figure):
+    pods = request.config.getoption("--fleet") // POD_OF_THE_TARGET or pytest.skip("needs --fleet")
+    side = 64 * round((pods * POD_OF_THE_TARGET) ** 0.5)
+    land = tmp_path / "coast"
+    assert run(ROOT / "bench/coast.py", land, "--cells", side, "--duration", 120).status == 0
+    flood = [program("polder-flood"), land / "scenario.toml", "--out"]
+    calm = start_job("--shape 4 --protect off", *flood, tmp_path / "calm").finish().digest
+
+    fleet = CountedFleet(start_job, tmp_path, pods, POD_OF_THE_TARGET, cold_ms=1000)
+    began, used = time.monotonic(), [0.0] * len(JOIN_HOSTS)
+
+    def record(stage, _):
+        nonlocal began, used
+        record_figure(f"{stage}: seconds", time.monotonic() - began)
+        peers, messages = fleet.peers(), fleet.messages()
+        for name, numbers in (("a keeper", JOIN_HOSTS), ("another", fleet.numbers[3:])):
+            record_figure(f"{stage}: most new peers of {name}", max(len(peers[n]) for n in numbers))
+            record_figure(f"{stage}: most messages of {name}", max(messages.get(n, 0) for n in numbers))
+        now = [0.0 if stage == "stop" else fleet.processor_seconds(n) for n in JOIN_HOSTS]
+        if stage != "stop":
+            record_figure(f"{stage}: most CPU seconds of a keeper", max(map(float.__sub__, now, used)))
+        assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} <= set(JOIN_HOSTS)
+        fleet.forget()
+        began, used = time.monotonic(), now
+
+    with contextlib.closing(fleet):
+        options = "--overload 4 --dead-after 10 --replace-slow off"
+        root, _ = live_through_faults(fleet, options, [*flood, tmp_path / "out"], record)
+        assert root.finish().digest == calm

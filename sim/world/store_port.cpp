@@ -14,8 +14,8 @@ store::StoreAccess::Options options_of(const Agent& agent, StoreId own) {
   std::set<StoreId> ended;
   for (StoreId earlier{1}; earlier < own; earlier = earlier + 1) ended.insert(earlier);
   return {self.id, self.address,
-          store::block_of(self.address, world.host_list, world.settings.shape.pod_count()), false,
-          ended};
+          store::block_of(agent.host().number, world.host_list, world.settings.shape.pod_count()),
+          false, ended};
 }
 
 }  // namespace

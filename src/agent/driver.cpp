@@ -139,15 +139,15 @@ void Driver::connect() {
     network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
   }
 
-  control_ = options_.join.empty()
-                 ? make_memory_control(loop_, std::move(handlers))
-                 : make_etcd_control(
-                       loop_,
-                       {self_.member, options_.join, options_.hints, options_.directory,
-                        options_.key_file, loopback, options_.settings.machines,
-                        job_save_known_to(self_) > Superstep{}, options_.hosts,
-                        options_.settings.shape.pod_count(), options_.ended_stores, elders()},
-                       std::move(handlers));
+  control_ =
+      options_.join.empty()
+          ? make_memory_control(loop_, std::move(handlers))
+          : make_etcd_control(
+                loop_,
+                {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
+                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{},
+                 options_.block, options_.ended_stores, elders()},
+                std::move(handlers));
 }
 
 // A machine that was evicted looks only for the run that goes on.

@@ -26,8 +26,9 @@ struct AgentOptions {
   unsigned resume_attempts = 0;
   std::filesystem::path archive;   // empty for none
   bool is_resume_attempt = false;  // so no user has just started it
-  // Every agent's address, in one order on all machines. Only a hint: see src/protocol/store.
-  std::vector<std::string> hosts;
+  // These two are only hints, from a list of all hosts. See store::block_of.
+  std::optional<std::size_t> host_number;
+  std::vector<std::string> block;  // its first machines are enough
   std::set<StoreId> ended_stores;  // whose runs this agent has seen end
 };
 

@@ -34,8 +34,7 @@ struct ControlOptions {
   std::size_t machines = 1;         // that the job needs
   bool has_job_save = false;        // on its disk, so blank hosts that it calls wait for it
 
-  std::vector<std::string> hosts;  // as in store::block_of
-  std::size_t pods = 1;
+  std::vector<std::string> block;  // until choose_block
   std::set<StoreId> ended_stores;  // which it never joins
 
   // Of the job on its disk. A majority of these found the store if the join hosts do not answer.

@@ -23,9 +23,8 @@ class EtcdControl final : public Control {
         handlers_(std::move(handlers)),
         mailbox_(io),
         turn_(io),
-        access_({self_, options.self.address,
-                 store::block_of(options.self.address, options.hosts, options.pods),
-                 options.has_job_save, options.ended_stores},
+        access_({self_, options.self.address, options.block, options.has_job_save,
+                 options.ended_stores},
                 now()),
         session_(loop_, options, session_handlers()),
         thread_([this, failed = for_agent(handlers_.failed)] { run(failed); }) {

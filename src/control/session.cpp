@@ -51,7 +51,6 @@ ControlOptions completed(ControlOptions options) {
   }
   for (auto& address : options.join) address = complete_address(address);
   for (auto& address : options.hints) address = complete_address(address);
-  for (auto& address : options.hosts) address = complete_address(address);
   for (const auto& address : options.join) {
     if (std::ranges::count(options.join, address) > 1) {
       throw UsageError(fmt::format("--join names {} twice. Name each host once.", address));
@@ -88,14 +87,15 @@ Session::Session(asio::io_context& loop, ControlOptions options, Handlers handle
       next_calls_(loop) {
   asio::post(loop, [this, &loop] {
     const auto is_own = [&](const auto& address) { return leads_to(loop, address, own_.address); };
-    if (std::ranges::any_of(options_.join, is_own)) search();
+    if (std::ranges::any_of(options_.join, is_own)) search(true);
   });
 }
 
-void Session::search() {
+void Session::search(bool may_found) {
+  if (finder_ && may_found) finder_->ask_council();
   if (finder_ || joined()) return;
   handlers_.searching();
-  finder_.emplace(http_, greeter_, keeper_, own_, options_,
+  finder_.emplace(http_, greeter_, keeper_, own_, options_, may_found,
                   StoreFinder::Handlers{[this](const auto& location) { try_store(location); },
                                         handlers_.waiting, handlers_.failed});
   for (const auto& address : address_book_.addresses()) finder_->ask(address);
@@ -158,7 +158,7 @@ std::optional<Proposal> Session::join(const Location& location) {
 }
 
 void Session::take_greeting(const Greeting& greeting) {
-  search();  // it may be a join host, by a name that it does not know for its own
+  search(true);  // it may be an elder, or a join host by a name that it does not know for its own
   if (!joined() && !greeting.location) handlers_.called({greeting.machine, greeting.has_job_save});
   if (finder_ && (greeting.location || greeting.proposal)) finder_->ask(greeting.address);
   if (!joined() || !greeting.location) return;

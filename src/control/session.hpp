@@ -32,7 +32,7 @@ class Session {
   // Takes completed options. Throws UsageError, as make_etcd_control says.
   Session(asio::io_context& loop, ControlOptions options, Handlers handlers);
 
-  void search();  // a join host does so unasked
+  void search(bool may_found = false);  // a join host does so unasked
   // A store has answered. Returns its proposal, if this machine is one of the founders.
   std::optional<Proposal> join(const Location& location);
   void note_plan() { own_.has_plan = true; }

@@ -164,7 +164,7 @@ TEST_F(Store, AWriteThatDiedWithTheLeaderIsRepeated) {
 TEST_F(Store, AMachineBehindEnvoysNeedsNoJoinHostAndCanBecomeAKeeper) {
   for (int machine = 0; machine < 5; ++machine) {
     ControlOptions given = options(machine);
-    for (int host = 0; host < 5; ++host) given.hosts.push_back(address(host));
+    for (int host = 0; host < 5; ++host) given.block.push_back(address(host));
     if (machine == 4) given.join = {address(20)};
     launch(machine, given);
   }

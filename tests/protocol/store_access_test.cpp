@@ -32,7 +32,7 @@ class Envoys : public testing::Test {
     for (int number = 0; number < kMachines; ++number) {
       if (absent.contains(number)) continue;
       const StoreAccess::Options options{static_cast<MachineId>(number + 1), hosts[number],
-                                         block_of(hosts[number], hosts, kBlocks)};
+                                         block_of(number, hosts, kBlocks)};
       machines_[number].access = std::make_unique<StoreAccess>(options, now_);
       if (number >= kFirstKeeper) machines_[number].access->try_store(kStore, keepers_);
     }

@@ -5,9 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
-#include <fstream>
-#include <iterator>
 #include "agent/host.hpp"
+#include "cli/launch/host_list.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
@@ -129,6 +128,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
 
   app.option_defaults()->group("");
   app.add_option("--job-dir", options.job_directory);
+  app.add_option("--host-number", options.host_number);
+  app.add_option("--block", options.block)->allow_extra_args(false)->delimiter(',');
   app.add_option("--hints", options.hints)->allow_extra_args(false)->delimiter(',');
   app.add_flag("--relaunched", options.is_relaunched);
   app.add_flag("--lone", options.lone);
@@ -324,20 +325,19 @@ AgentOptions agent_options_of(const RunOptions& options) {
   if (member.name.empty()) {
     member.name = options.port ? fmt::format("{}:{}", host_name(), *options.port) : host_name();
   }
-  std::ifstream peers(options.peer_file);
-  return {settings,
-          options.program,
-          member,
-          options.standby,
-          options.join,
-          options.hints,
-          options.key_file,
-          options.directory,
-          options.job_directory,
-          options.resume_attempts,
-          options.archive,
-          false,
-          std::vector(std::istream_iterator<std::string>(peers), {})};
+  AgentOptions agent{settings,
+                     options.program,
+                     member,
+                     options.standby,
+                     options.join,
+                     options.hints,
+                     options.key_file,
+                     options.directory,
+                     options.job_directory,
+                     options.resume_attempts,
+                     options.archive};
+  place_among_hosts(agent, options);
+  return agent;
 }
 
 std::vector<std::string> flags_for(const Settings& settings) {

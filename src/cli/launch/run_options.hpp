@@ -68,6 +68,8 @@ struct RunOptions {
   std::optional<std::filesystem::path> job_directory;
   std::vector<std::string> hints;
   std::filesystem::path peer_file;
+  std::optional<std::size_t> host_number;  // these two are a launcher's excerpt of that file
+  std::vector<std::string> block;
   bool lone = false;
   bool crowded = false;
   unsigned overload = 1;

@@ -42,6 +42,15 @@ constexpr Duration kStrangerLimit = 2s;
 
 std::size_t majority_of(const std::vector<std::string>& hosts) { return hosts.size() / 2 + 1; }
 
+// The one that is likely to become this envoy's keeper too.
+std::string first_to_ask(const ControlOptions& options) {
+  std::vector<std::string> join = options.join;
+  std::ranges::sort(join);
+  const std::size_t place =
+      std::ranges::find(options.block, options.self.address) - options.block.begin();
+  return join[place % join.size()];
+}
+
 StoreId random_store_id() {
   std::random_device random;
   return StoreId{std::uniform_int_distribution<std::uint64_t>()(random)};
@@ -61,7 +70,7 @@ bool leads_to(asio::io_context& loop, const std::string& address, const std::str
 }
 
 StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-                         const ControlOptions& options, Handlers handlers)
+                         const ControlOptions& options, bool may_found, Handlers handlers)
     : http_(http),
       loop_(http.loop()),
       greeter_(greeter),
@@ -72,10 +81,11 @@ StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Gre
       handlers_(std::move(handlers)),
       shunned_(options.ended_stores),
       next_report_(loop_),
-      elders_due_(loop_) {
-  for (const auto& address : join_) ask(address);
+      next_choice_(loop_) {
+  if (may_found || options.block.empty()) ask_council();
+  ask(first_to_ask(options));
   next_report_.start(kReportInterval, [this] { report_waiting(); });
-  elders_due_.start(kJoinHostsLimit, [this] { choose_council(); });  // even if all are silent
+  choose_council_soon();
 }
 
 void StoreFinder::ask(const std::string& address) {
@@ -113,6 +123,7 @@ void StoreFinder::reconsider() {
   if (own_.proposal && shunned_.contains(own_.proposal->store)) abandon_proposal();
   if (const auto live = live_run()) return follow(*live);
   choose_council();
+  if (!has_asked_council_) return handlers_.try_store(std::nullopt);
   negotiate();
   check_key();
 }
@@ -127,10 +138,28 @@ void StoreFinder::follow(const Location& live) {
   handlers_.try_store(live);
 }
 
+// Also if all that it has asked are silent.
+void StoreFinder::choose_council_soon() {
+  next_choice_.start(has_asked_council_ ? kJoinHostsLimit : kListenAtMost, [this] {
+    if (!live_run()) choose_council();
+    choose_council_soon();
+  });
+}
+
 void StoreFinder::choose_council() {
   const bool is_short = greetings_of(join_).size() < majority_of(join_);
   short_since_ = is_short ? std::optional(short_since_.value_or(now())) : std::nullopt;
+  // An envoy has no need of the others while its own join host answers.
+  if (!greetings_of(join_).empty() && !has_asked_council_ && now() < started_ + kListenAtMost)
+    return;
+  if (!has_asked_council_) short_since_ = now();
   own_.turns_to_elders = is_short && !elders_.empty() && now() >= *short_since_ + kJoinHostsLimit;
+  ask_council();
+}
+
+void StoreFinder::ask_council() {
+  has_asked_council_ = true;
+  for (const std::string& address : join_) ask(address);
   for (const std::string& address : council()) ask(address);
 }
 
@@ -212,7 +241,7 @@ void StoreFinder::propose_if_first() {
 void StoreFinder::sign(Proposal proposal) {
   own_.proposal = std::move(proposal);
   signed_at_ = now();
-  for (const std::string& address : council()) ask(address);
+  ask_council();
 }
 
 void StoreFinder::found() {
@@ -248,6 +277,7 @@ void StoreFinder::report_waiting() {
     return handlers_.waiting(fmt::format("a run is live, but its keepers ({}) do not answer",
                                          fmt::join(live->keeper_list.voters, ", ")));
   }
+  ask_council();
   std::vector<std::string> absent;
   for (const auto& address : join_) {
     const auto answer = contacts_.at(address).answer.value_or(Greeter::Answer{});

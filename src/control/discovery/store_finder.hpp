@@ -29,9 +29,10 @@ class StoreFinder {
   };
 
   StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
-              const ControlOptions& options, Handlers handlers);
+              const ControlOptions& options, bool may_found, Handlers handlers);
 
   void ask(const std::string& address);
+  void ask_council();
 
  private:
   struct Contact {
@@ -47,6 +48,7 @@ class StoreFinder {
 
   void reconsider();
   void follow(const Location& live);
+  void choose_council_soon();
   void choose_council();
   void negotiate();
   bool is_founding_intact() const;
@@ -82,9 +84,10 @@ class StoreFinder {
   Time signed_at_;
   Duration founding_limit_ = std::chrono::seconds(5);
   bool founded_ = false;  // the signed proposal has been acted on
+  bool has_asked_council_ = false;
   bool failed_ = false;
   Timer next_report_;
-  Timer elders_due_;
+  Timer next_choice_;  // of the council
 };
 
 }  // namespace polder::control

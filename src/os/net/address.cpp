@@ -55,14 +55,29 @@ std::vector<std::string> local_ips() {
   return ips;
 }
 
+namespace {
+
+// IPv4 first, since an agent gives its peers one address, and some of them may have no IPv6.
+std::vector<asio::ip::udp::endpoint> look_up(asio::io_context& loop, const std::string& host) {
+  std::error_code unknown;
+  const auto found = asio::ip::udp::resolver(loop).resolve(host, "9", {}, unknown);
+  std::vector<asio::ip::udp::endpoint> endpoints(found.begin(), found.end());
+  std::ranges::stable_partition(endpoints, [](const auto& one) { return one.address().is_v4(); });
+  return endpoints;
+}
+
+}  // namespace
+
+std::optional<std::string> ip_of(const std::string& host) {
+  asio::io_context loop;
+  const auto endpoints = look_up(loop, host);
+  return endpoints.empty() ? std::nullopt : std::optional(endpoints.front().address().to_string());
+}
+
 std::optional<std::string> local_ip_towards(const std::string& host) {
   asio::io_context loop;
   std::error_code error;
-  const auto found = asio::ip::udp::resolver(loop).resolve(host, "9", {}, error);
-  std::vector<asio::ip::udp::endpoint> endpoints(found.begin(), found.end());
-  // An agent gives its peers one address, and some of them may have no IPv6.
-  std::ranges::stable_partition(endpoints, [](const auto& one) { return one.address().is_v4(); });
-  for (const auto& endpoint : endpoints) {
+  for (const auto& endpoint : look_up(loop, host)) {
     asio::ip::udp::socket socket(loop);
     socket.connect(endpoint, error);  // for UDP, this only picks a route
     if (!error) return socket.local_endpoint().address().to_string();

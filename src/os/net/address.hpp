@@ -31,4 +31,7 @@ std::string ip_towards(const std::vector<std::string>& join);
 
 bool is_loopback(const std::string& host);
 
+// Of the same kind as `ip_towards` would give on that host.
+std::optional<std::string> ip_of(const std::string& host);
+
 }  // namespace polder

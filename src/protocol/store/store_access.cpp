@@ -63,6 +63,7 @@ void StoreAccess::receive(const Frame& frame, Time now) {
   } catch (const Malformed&) {
     return;
   }
+  if (letter.stops_following) followers_.forget(letter.from);
   if (letter.news) hear(letter);
   const bool is_ours = letter.store == store_;
   // Either side may yet come to the other's store.
@@ -133,7 +134,7 @@ void StoreAccess::send_calls() {
 
 StoreAccess::Output StoreAccess::advance(Time now) {
   keep_time(now);
-  uplinks_.choose(!followers_.empty(), has_joined_);
+  uplinks_.choose(!followers_.empty(), has_joined_, outbox_);
   const bool is_served = has_own_member_ || uplinks_.best_reach() != Reach::kNone;
   if (!has_joined_ && is_served && watched_.heard() >= at_first_word_)
     output_.has_joined = has_joined_ = true;

@@ -96,10 +96,11 @@ struct Letter {
   std::string from;
   StoreId store{};  // 0 while the sender knows of none
   std::optional<Follow> follow;
+  bool stops_following = false;
   std::optional<News> news;
   std::vector<Call> calls;
   std::vector<Reply> replies;
-  POLDER_FIELDS(from, store, follow, news, calls, replies)
+  POLDER_FIELDS(from, store, follow, stops_following, news, calls, replies)
 };
 
 // All that a machine has to say in one turn, by address.

@@ -19,12 +19,10 @@ constexpr Duration kLongestWaitForLargeNews = 4s;
 
 }  // namespace
 
-std::vector<std::string> block_of(const std::string& self, const std::vector<std::string>& hosts,
+std::vector<std::string> block_of(std::size_t host_number, const std::vector<std::string>& hosts,
                                   std::size_t pods) {
-  const std::size_t own = std::ranges::find(hosts, self) - hosts.begin();
   std::vector<std::string> block;
-  if (own == hosts.size()) return block;
-  for (std::size_t host = own % pods; host < hosts.size(); host += pods) {
+  for (std::size_t host = host_number % pods; host < hosts.size(); host += pods) {
     block.push_back(hosts[host]);
   }
   return block;
@@ -36,6 +34,12 @@ void Uplinks::set_block(std::vector<std::string> block) {
   place_ = std::ranges::find(block_, self_) - block_.begin();
   envoys_ = kEnvoys;
   unheard_ = {};
+}
+
+// Sorted, so that an envoy has the same keeper however they are listed.
+void Uplinks::set_keepers(std::vector<std::string> keepers) {
+  keepers_ = std::move(keepers);
+  std::ranges::sort(keepers_);
 }
 
 void Uplinks::clear() {
@@ -119,7 +123,7 @@ void Uplinks::add_keepers(std::set<std::string>& wanted, bool has_joined) {
   if (!has_hope) wanted.insert(keepers_.begin(), keepers_.end());
 }
 
-void Uplinks::choose(bool is_followed, bool has_joined) {
+void Uplinks::choose(bool is_followed, bool has_joined, Outbox& outbox) {
   find_envoys();
   is_envoy_ = is_followed || place_ < envoys_;
   std::set<std::string> wanted;
@@ -135,7 +139,10 @@ void Uplinks::choose(bool is_followed, bool has_joined) {
     is_served = reach_of(links_[address]) != Reach::kNone || is_served;
   }
   std::erase_if(links_, [&](const auto& one) {
-    return !wanted.contains(one.first) && (is_served || reach_of(one.second) == Reach::kNone);
+    const auto& [address, link] = one;
+    if (wanted.contains(address) || (!is_served && reach_of(link) != Reach::kNone)) return false;
+    if (answers(link)) outbox[address].stops_following = true;
+    return true;
   });
 }
 

@@ -17,8 +17,8 @@ inline constexpr Duration kFollowEvery = 2s;
 inline constexpr Duration kRepeatAfter = 200ms;  // of a letter that has had no answer
 
 // Before the plan, a machine's block is its share of the host list. The hosts are dealt out as the
-// planner deals machines, so blocks tend to become pods. Empty if the list lacks the machine.
-std::vector<std::string> block_of(const std::string& self, const std::vector<std::string>& hosts,
+// planner deals them, so blocks become pods.
+std::vector<std::string> block_of(std::size_t host_number, const std::vector<std::string>& hosts,
                                   std::size_t pods);
 
 class Uplinks {
@@ -26,7 +26,7 @@ class Uplinks {
   Uplinks(std::string self, const Time& now) : self_(std::move(self)), now_(now) {}
 
   void set_block(std::vector<std::string> block);  // an empty one is ignored
-  void set_keepers(std::vector<std::string> keepers) { keepers_ = std::move(keepers); }
+  void set_keepers(std::vector<std::string> keepers);
   const std::vector<std::string>& keepers() const { return keepers_; }
   void clear();  // for another store
 
@@ -36,7 +36,7 @@ class Uplinks {
   void doubt(const std::string& address);  // it is asked for a sign of life
 
   // `is_followed` makes any machine an envoy, since others go by their own idea of the block.
-  void choose(bool is_followed, bool has_joined);
+  void choose(bool is_followed, bool has_joined, Outbox& outbox);
   void keep_in_touch(Revision heard, Outbox& outbox);
   Time next_turn(Revision heard) const;
 

@@ -1,0 +1,12 @@
+// What an agent takes from the list of a job's hosts.
+#pragma once
+
+#include "cli/launch/run_options.hpp"
+
+namespace polder {
+
+// Sets the agent's host number and block, from --peers or else from a launcher's excerpt of that
+// list. It may block on name lookups. Throws UsageError for a bad address.
+void place_among_hosts(AgentOptions& agent, const RunOptions& options);
+
+}  // namespace polder

@@ -19,7 +19,7 @@ Host& World::add_host(std::string domain) {
   const std::size_t number = hosts.size();
   Host& host = hosts.emplace_back(number, fmt::format("h{}", number), std::move(domain));
   hosts_by_address_[host.address] = &host;
-  host_list.push_back(host.address);
+  if (gives_host_list) host_list.push_back(host.address);
   return host;
 }
 
@@ -44,6 +44,7 @@ Agent& World::boot(Host& host, bool founder, bool standby) {
   self.member.id = static_cast<MachineId>(random.next());
   self.member.name = fmt::format("m{}", agents.size());
   self.founder = founder;
+  if (!host_list.empty()) self.host_number = host.number;
   self.standby = standby;
   self.exclusion = host.quarantine.exclusion(clock.now());
   for (Observer* observer : observers) observer->on_boot(self);

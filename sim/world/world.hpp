@@ -60,7 +60,8 @@ class World {
   WorkerMain worker_main;
   Network network{*this};
   std::deque<Host> hosts;
-  std::vector<std::string> host_list;  // that agents are given
+  bool gives_host_list = true;
+  std::vector<std::string> host_list;
   std::vector<Host> wrecks;            // crashed hosts, with their disks as they were
   std::optional<Disk> archive;
   std::deque<Agent> agents;

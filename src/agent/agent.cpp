@@ -38,6 +38,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
                    .own_run = own_run};
     self.member.id = random_id();
     self.exclusion = quarantine.exclusion(Time::clock::now());
+    self.host_number = options.host_number;
     self.memory_bytes = available_memory_bytes();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();

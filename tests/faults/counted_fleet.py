@@ -12,7 +12,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from faults.namespaces import Namespace
-from local_cluster import program, run
+from local_cluster import program, run, wait_until
 
 FIRST_GROUP = 20000
 FIRST_PORT = 2000
@@ -69,6 +69,8 @@ class CountedFleet(Namespace):
         self.nft(RULES.format(cold_ms=cold_ms), f"add element ip fleet known {{ {own} }}")
 
     def start(self, numbers, options, command):
+        """Returns the root."""
+        began = time.time()
         first, *others = sorted(os.sched_getaffinity(0))
         for number in numbers:
             cores = [first] if number in JOIN_HOSTS else others or [first]
@@ -83,6 +85,11 @@ class CountedFleet(Namespace):
                     *("taskset", "-c", ",".join(map(str, cores))),
                 ],
             )
+
+        def has_planned(agent):
+            return any(one["kind"] == "plan" and one["time"] >= since for one in agent.events())
+
+        return wait_until(lambda: next(filter(has_planned, self.agents.values()), None), "a plan")
 
     def _elements(self, name):
         listing = subprocess.check_output([*self.prefix, *"nft -j list set ip fleet".split(), name])

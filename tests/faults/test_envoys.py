@@ -25,8 +25,7 @@ def seated(status, pod):
 
 def live_through_faults(fleet, options, command, reached):
     """Calls `reached` with each stage. Returns the resumed run's root, and the output before it."""
-    fleet.start(fleet.numbers, options, command)
-    root = fleet.agents[0]
+    root = fleet.start(fleet.numbers, options, command)
     status = root.wait_for(lambda s: is_protected(s) and s["superstep"] > 0, "the start")
     reached("start", status)
 
@@ -45,20 +44,21 @@ def live_through_faults(fleet, options, command, reached):
     saved = root.status()["saved"]
     reached("stop", status)
 
-    fleet.start(survivors, options, command)
-    status = fleet.agents[0].wait_for(is_protected, "the resume")
+    next_root = fleet.start(survivors, options, command)
+    status = next_root.wait_for(is_protected, "the resume")
     assert status["resumed_from"] == saved > 0
     reached("resume", status)
-    return fleet.agents[0], root.stdout
+    return next_root, root.stdout
 
 
 @pytest.mark.long
 def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job, tmp_path):
-    mixer = Mixer(tmp_path / "mixer", "2x7")
-    with contextlib.closing(CountedFleet(start_job, tmp_path, 2, 7, cold_ms=100)) as fleet:
+    mixer = Mixer(tmp_path / "mixer", "2x8")
+    with contextlib.closing(CountedFleet(start_job, tmp_path, 2, 8, cold_ms=100)) as fleet:
 
         def check(stage, status):
             assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} == set(JOIN_HOSTS)
+            print(stage, sorted(fleet.dialled(1)), {n: sorted(p) for n, p in sorted(fleet.peers().items())}, fleet.messages())
 
         root, earlier = live_through_faults(fleet, "--dead-after 3", mixer.command, check)
         mixer.finish(root, earlier, epochs_to_go=30)

@@ -107,10 +107,14 @@ std::vector<PodView> seat_machines(const Settings& settings,
   });
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     if (!volunteer.founder) return false;
-    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
-      if (try_seat(volunteer.member, 0, at, true)) return true;
-    }
-    return false;
+    return std::ranges::any_of(keepers_places(views[0].seats.size()),
+                               [&](std::size_t at) { return try_seat(volunteer.member, 0, at, true); });
+  });
+  // There a machine keeps the envoys that it joined through, and their links are awake.
+  std::erase_if(pool, [&](const Volunteer& volunteer) {
+    const std::optional<std::size_t> number = volunteer.host_number;
+    return number && !volunteer.standby && volunteers.size() >= settings.machines &&
+           try_seat(volunteer.member, *number % views.size(), *number / views.size(), true);
   });
   for (const bool choosy : {true, false}) {
     for (std::size_t at = 0; at < views[0].seats.size(); ++at) {

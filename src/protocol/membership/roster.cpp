@@ -1,6 +1,9 @@
 #include "protocol/membership/roster.hpp"
 
 #include <algorithm>
+#include <numeric>
+
+#include "protocol/store/uplinks.hpp"
 
 namespace polder {
 namespace {
@@ -54,6 +57,13 @@ Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Mem
   return std::ranges::min(ring, {}, [&](const Member& member) {
     return std::ranges::count(view.seats, member.id, &Member::id);
   });
+}
+
+std::vector<std::size_t> keepers_places(std::size_t seats) {
+  std::vector<std::size_t> places(seats);
+  std::iota(places.begin(), places.end(), 0);
+  if (seats >= store::kEnvoys + kKeepers) std::ranges::reverse(places);
+  return places;
 }
 
 Roster::Roster(Seating seating, std::vector<PodView> views)
@@ -151,7 +161,8 @@ std::vector<Member> Roster::keepers_without(const std::set<MachineId>& excluded)
   std::vector<Member> scattered;
   for (const Pod pod : keeping_pods_) {
     std::vector<Member> together;
-    for (const Member& member : view(pod).seats) {
+    for (const std::size_t place : keepers_places(view(pod).seats.size())) {
+      const Member& member = view(pod).seats[place];
       if (excluded.contains(member.id)) continue;
       if (!shares_domain(together, member)) together.push_back(member);
       if (together.size() == kKeepers) return together;

@@ -18,6 +18,10 @@ bool includes(const std::vector<Member>& members, MachineId id);
 // Who of `staying` should take over that seat. Among equals, the next in the ring.
 Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Member>& staying);
 
+// The places in a pod of that many seats, in the order in which they keep the store. Where there is
+// room, no keeper is also an envoy, and so none is the root.
+std::vector<std::size_t> keepers_places(std::size_t seats);
+
 class Roster {
  public:
   // With the views of the first pods, which are the ones that may keep the store.

@@ -152,9 +152,10 @@ struct Volunteer {
   std::vector<CauseLog> causes;  // on its disk, and in the archive. Only their outlines travel
   bool is_unchartered = false;   // it has founded the store without most of the --join hosts
   std::optional<std::uint64_t> memory_bytes;  // that it has free for seats
+  std::optional<std::size_t> host_number;     // in the list of hosts, if it was given one
   std::optional<Exclusion> exclusion;
-  POLDER_FIELDS(exclusion, is_unchartered, memory_bytes, causes, member, founder, standby,
-                fingerprint, record, files, archived, lost_record, unread_file, machines,
+  POLDER_FIELDS(host_number, exclusion, is_unchartered, memory_bytes, causes, member, founder,
+                standby, fingerprint, record, files, archived, lost_record, unread_file, machines,
                 start_over, resume_from, own_job, former_job, callers, outdated, own_run)
 };
 

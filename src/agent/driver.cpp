@@ -32,9 +32,9 @@ constexpr Duration kMemberReportGap = 500ms;
 constexpr Duration kLongestReportDelay = 1s;
 constexpr Duration kTurnSlack = 1ms;  // not worth setting the timer again
 
-// How long queued frames get to leave, and how long a keeper stays so that all hear of the ending.
+// How long queued frames get to leave, and how long those who follow this machine get to hear of the ending.
 constexpr Duration kLinger = 100ms;
-constexpr Duration kKeeperLinger = 400ms;
+constexpr Duration kLingerWithNews = 400ms;
 constexpr Duration kKeeperHandover = 10s;
 
 // The least there is. Every step waits for the agent, so it must not wait for a worker's turn to
@@ -139,6 +139,8 @@ void Driver::connect() {
     network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
   }
 
+  // The launcher of a job on one host has locked all its disks.
+  const bool is_first_run = options_.settings.has_every_disk && options_.hints.empty() && !evicted_ && !options_.is_resume_attempt && options_.ended_stores.empty();
   control_ =
       options_.join.empty()
           ? make_memory_control(loop_, std::move(handlers))
@@ -146,7 +148,7 @@ void Driver::connect() {
                 loop_,
                 {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
                  loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{},
-                 options_.block, options_.ended_stores, elders()},
+                 options_.block, options_.ended_stores, elders(), is_first_run},
                 std::move(handlers));
 }
 
@@ -359,8 +361,8 @@ bool Driver::may_exit(Time now) const {
   // An overload can get two live keepers evicted, and the store must outlast both.
   const bool may_go_on = !ending_ || ending_->outcome == Outcome::kUnknown;
   const bool hands_over = may_go_on && (drain_was_asked_ || !signals().terminate);
-  Duration linger = control_->owes_news() ? kKeeperLinger : kLinger;
-  if (control_->keeps_store()) linger = hands_over ? kKeeperHandover : kKeeperLinger;
+  Duration linger = control_->owes_news() ? kLingerWithNews : kLinger;
+  if (control_->keeps_store() && hands_over) linger = kKeeperHandover;
   return now >= *exit_began_ + linger;
 }
 

@@ -39,6 +39,8 @@ struct ControlOptions {
 
   // Of the job on its disk. A majority of these found the store if the join hosts do not answer.
   std::vector<std::string> elders;
+
+  bool is_first_run = false;  // no other can be live, so the join hosts need not listen for one
 };
 
 struct CallingHost {

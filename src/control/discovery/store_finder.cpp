@@ -78,6 +78,7 @@ StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Gre
       own_(own),
       join_(options.join),
       elders_(options.elders),
+      listen_first_(options.is_first_run ? Duration() : kListenFirst),
       handlers_(std::move(handlers)),
       shunned_(options.ended_stores),
       next_report_(loop_),
@@ -180,7 +181,7 @@ void StoreFinder::negotiate() {
   if (!founded_) handlers_.try_store(std::nullopt);
 
   const auto tried = [](const auto& contact) { return contact.second.answer.has_value(); };
-  if (now() < started_ + (std::ranges::all_of(contacts_, tried) ? kListenFirst : kListenAtMost))
+  if (now() < started_ + (std::ranges::all_of(contacts_, tried) ? listen_first_ : kListenAtMost))
     return;
   own_.phase = Phase::kWilling;
   if (!own_.proposal) sign_if_named(std::nullopt);

@@ -74,6 +74,7 @@ class StoreFinder {
   Greeting& own_;
   std::vector<std::string> join_;
   std::vector<std::string> elders_;
+  Duration listen_first_;
   Handlers handlers_;
   std::map<std::string, Contact> contacts_;
   std::set<StoreId> shunned_;  // ending, or never came to life

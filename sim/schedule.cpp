@@ -54,6 +54,7 @@ class Schedule : Observer {
                         &shortages_,      this};
     if (Random(mix(seed, 6)).percent(kRestoredPercent))
       world_.observers.push_back(&restores_.emplace(world_, ledger_, mix(seed, 7)));
+    world_.gives_host_list = seed % 4 != 0;
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
     if (!scenario_.within_promise && random_.percent(20)) world_.archive.emplace();
     if (random_.percent(20)) hand_out_foreign_disks(world_, random_, kFinishedStranger);

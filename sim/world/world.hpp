@@ -62,7 +62,7 @@ class World {
   std::deque<Host> hosts;
   bool gives_host_list = true;
   std::vector<std::string> host_list;
-  std::vector<Host> wrecks;            // crashed hosts, with their disks as they were
+  std::vector<Host> wrecks;  // crashed hosts, with their disks as they were
   std::optional<Disk> archive;
   std::deque<Agent> agents;
   std::vector<Observer*> observers;

@@ -32,7 +32,8 @@ constexpr Duration kMemberReportGap = 500ms;
 constexpr Duration kLongestReportDelay = 1s;
 constexpr Duration kTurnSlack = 1ms;  // not worth setting the timer again
 
-// How long queued frames get to leave, and how long those who follow this machine get to hear of the ending.
+// How long queued frames get to leave, and how long those who follow this machine get to hear of
+// the ending.
 constexpr Duration kLinger = 100ms;
 constexpr Duration kLingerWithNews = 400ms;
 constexpr Duration kKeeperHandover = 10s;
@@ -140,7 +141,9 @@ void Driver::connect() {
   }
 
   // The launcher of a job on one host has locked all its disks.
-  const bool is_first_run = options_.settings.has_every_disk && options_.hints.empty() && !evicted_ && !options_.is_resume_attempt && options_.ended_stores.empty();
+  const bool is_first_run = options_.settings.has_every_disk && options_.job_directory &&
+                            options_.hints.empty() && !evicted_ && !options_.is_resume_attempt &&
+                            options_.ended_stores.empty();
   control_ =
       options_.join.empty()
           ? make_memory_control(loop_, std::move(handlers))

@@ -22,6 +22,7 @@
 #include "os/net/job_key.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/seating.hpp"
+#include "protocol/store/uplinks.hpp"
 
 namespace polder {
 namespace {
@@ -138,6 +139,12 @@ void LocalRun::start(LocalMachine& machine) {
       hints.insert(other.keeper ? hints.begin() : hints.end(), other.address());
     }
     for (const auto& hint : hints | std::views::take(kHints)) command.push_back("--hints=" + hint);
+  } else {
+    std::vector<std::string> hosts;
+    for (const LocalMachine& other : machines_) hosts.push_back(other.address());
+    const std::size_t number = std::ranges::find(hosts, machine.address()) - hosts.begin();
+    const auto block = store::block_of(number, hosts, settings_.shape.pod_count());
+    command.push_back(fmt::format("--block={}", fmt::join(block, ",")));
   }
   std::ranges::copy(flags_for(settings_), std::back_inserter(command));
   command.emplace_back("--");

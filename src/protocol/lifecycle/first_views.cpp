@@ -107,8 +107,9 @@ std::vector<PodView> seat_machines(const Settings& settings,
   });
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     if (!volunteer.founder) return false;
-    return std::ranges::any_of(keepers_places(views[0].seats.size()),
-                               [&](std::size_t at) { return try_seat(volunteer.member, 0, at, true); });
+    return std::ranges::any_of(keepers_places(views[0].seats.size()), [&](std::size_t at) {
+      return try_seat(volunteer.member, 0, at, true);
+    });
   });
   // There a machine keeps the envoys that it joined through, and their links are awake.
   std::erase_if(pool, [&](const Volunteer& volunteer) {

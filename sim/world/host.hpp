@@ -66,7 +66,7 @@ struct Host {
   ProbeTime probe_time = std::chrono::microseconds(40);
   Ailment ailment{};
   Quarantine quarantine;
-  Agent* agent = nullptr;  // while one runs
+  Agent* agent = nullptr;           // while one runs
   StorePort* store_port = nullptr;  // of the last agent
   bool refuses = false;  // without an agent, it refuses connections and is not merely silent
 };

@@ -8,7 +8,7 @@ import json
 import os
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from faults.namespaces import Namespace
@@ -30,8 +30,8 @@ RULES = """table ip fleet {{
   chain out {{
     type filter hook output priority 0;
     tcp flags psh update @sent {{ meta skgid counter }}
+    tcp dport < 32768 add @dialled {{ meta skgid . tcp dport }}
     tcp flags != syn accept
-    add @dialled {{ meta skgid . tcp dport }}
     meta skgid . ip daddr != @known add @waking {{ meta skgid . ip daddr }}
     add @known {{ meta skgid . ip daddr }}
     meta skgid . ip daddr @waking drop
@@ -57,6 +57,7 @@ class CountedFleet(Namespace):
         self.machines = pods * pod_size
         self.numbers = range(self.machines + pods)
         self.agents = {}
+        self._started = 0.0
         self._start_job, self._folder = start_job, folder
         self._options = (
             f"--shape {pods}x{pod_size} --machines {self.machines} --key {folder}/key --page off"
@@ -69,8 +70,7 @@ class CountedFleet(Namespace):
         self.nft(RULES.format(cold_ms=cold_ms), f"add element ip fleet known {{ {own} }}")
 
     def start(self, numbers, options, command):
-        """Returns the root."""
-        began = time.time()
+        self._started = time.time()
         first, *others = sorted(os.sched_getaffinity(0))
         for number in numbers:
             cores = [first] if number in JOIN_HOSTS else others or [first]
@@ -86,8 +86,13 @@ class CountedFleet(Namespace):
                 ],
             )
 
+    def root(self):
+        """Of the run that was started last."""
+
         def has_planned(agent):
-            return any(one["kind"] == "plan" and one["time"] >= since for one in agent.events())
+            return any(
+                one["kind"] == "plan" and one["time"] >= self._started for one in agent.events()
+            )
 
         return wait_until(lambda: next(filter(has_planned, self.agents.values()), None), "a plan")
 
@@ -96,7 +101,7 @@ class CountedFleet(Namespace):
         return json.loads(listing)["nftables"][1]["set"].get("elem", [])
 
     def dialled(self, *services):
-        """The pairs of a caller and another machine."""
+        """The callers and the other machines, of all connections that have carried something."""
         pairs = set()
         for element in self._elements("dialled"):
             group, number = element["concat"]
@@ -115,7 +120,7 @@ class CountedFleet(Namespace):
     def messages(self):
         """How many writes to sockets each machine has made."""
         counted = (element["elem"] for element in self._elements("sent"))
-        return {one["val"] - FIRST_GROUP: one["counter"]["packets"] for one in counted}
+        return Counter({one["val"] - FIRST_GROUP: one["counter"]["packets"] for one in counted})
 
     def forget(self):
         self.nft("flush set ip fleet dialled", "flush set ip fleet sent")

@@ -129,9 +129,9 @@ def test_a_new_input_that_cannot_reach_the_store_halts_the_job(make_cluster, net
     cluster.mixer.command = ["bash", "-c", script, "bash", *cluster.mixer.command]
     agents = cluster.start(cluster.hosts)
     wait_until_saved(agents)
-    network.drop(cluster.pods[1], cluster.pods[0], "tcp dport 7401-7403")
+    network.drop(cluster.hosts, cluster.pods[0], "tcp dport 7401-7403")
     cut.touch()
-    expect_a_halt_that_names("control store", agents)
+    expect_a_halt_that_names("control store of a new input", agents)
 
 
 def test_a_worker_may_take_far_longer_than_the_cut_off_time(start_mixer):

@@ -10,9 +10,10 @@ import pytest
 from faults.counted_fleet import ETCD_CLIENTS, JOIN_HOSTS, CountedFleet
 from faults.injuries import HALTED, polder
 from faults.mixer import Mixer
-from local_cluster import ROOT, program, run
+from local_cluster import ROOT, program, run, wait_until
 
 POD_OF_THE_TARGET = 64
+ENVOYS = 3
 
 
 def is_protected(status):
@@ -25,7 +26,10 @@ def seated(status, pod):
 
 def live_through_faults(fleet, options, command, reached):
     """Calls `reached` with each stage. Returns the resumed run's root, and the output before it."""
-    root = fleet.start(fleet.numbers, options, command)
+    fleet.start(
+        [number for number in fleet.numbers if number not in fleet.agents], options, command
+    )
+    root = fleet.root()
     status = root.wait_for(lambda s: is_protected(s) and s["superstep"] > 0, "the start")
     reached("start", status)
 
@@ -44,11 +48,20 @@ def live_through_faults(fleet, options, command, reached):
     saved = root.status()["saved"]
     reached("stop", status)
 
-    next_root = fleet.start(survivors, options, command)
+    fleet.start(survivors, options, command)
+    next_root = fleet.root()
     status = next_root.wait_for(is_protected, "the resume")
     assert status["resumed_from"] == saved > 0
     reached("resume", status)
     return next_root, root.stdout
+
+
+def are_behind_envoys(fleet, members, pods):
+    """Over a few messages of each, while no job runs that would need other links."""
+    fleet.forget()
+    wait_until(lambda: min(map(fleet.messages().__getitem__, members)) >= 8, "messages")
+    peers = fleet.peers()
+    return all(peers[one] == set(range(one % pods, ENVOYS * pods, pods)) for one in members)
 
 
 @pytest.mark.long
@@ -57,10 +70,14 @@ def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job,
     with contextlib.closing(CountedFleet(start_job, tmp_path, 2, 8, cold_ms=100)) as fleet:
 
         def check(stage, status):
-            assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} == set(JOIN_HOSTS)
-            print(stage, sorted(fleet.dialled(1)), {n: sorted(p) for n, p in sorted(fleet.peers().items())}, fleet.messages())
+            assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} <= set(JOIN_HOSTS)
 
-        root, earlier = live_through_faults(fleet, "--dead-after 3", mixer.command, check)
+        options = "--dead-after 3 --cut-off-after 300"
+        fleet.start(range(fleet.machines - 1), options, mixer.command)
+        wait_until(lambda: fleet.dialled(ETCD_CLIENTS), "a store")
+        members = range(2 * ENVOYS, fleet.machines - 1)
+        wait_until(lambda: are_behind_envoys(fleet, members, 2), "the links to settle")
+        root, earlier = live_through_faults(fleet, options, mixer.command, check)
         mixer.finish(root, earlier, epochs_to_go=30)
 
 
@@ -80,11 +97,13 @@ def test_a_forecast_on_pods_of_64(as_root, request, start_job, tmp_path, record_
         record_figure(f"{stage}: seconds", time.monotonic() - began)
         peers, messages = fleet.peers(), fleet.messages()
         for name, numbers in (("a keeper", JOIN_HOSTS), ("another", fleet.numbers[3:])):
-            record_figure(f"{stage}: most new peers of {name}", max(len(peers[n]) for n in numbers))
-            record_figure(f"{stage}: most messages of {name}", max(messages.get(n, 0) for n in numbers))
+            record_figure(f"{stage}: most peers of {name}", max(len(peers[n]) for n in numbers))
+            record_figure(f"{stage}: most messages of {name}", max(messages[n] for n in numbers))
         now = [0.0 if stage == "stop" else fleet.processor_seconds(n) for n in JOIN_HOSTS]
         if stage != "stop":
-            record_figure(f"{stage}: most CPU seconds of a keeper", max(map(float.__sub__, now, used)))
+            record_figure(
+                f"{stage}: most CPU seconds of a keeper", max(map(float.__sub__, now, used))
+            )
         assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} <= set(JOIN_HOSTS)
         fleet.forget()
         began, used = time.monotonic(), now

@@ -194,7 +194,7 @@ void StoreFinder::negotiate() {
       });
   if (signatures < majority_of(council())) return;
   found();
-  handlers_.try_store(Location{own_.proposal->store, 0, {.voters = own_.proposal->founders}});
+  handlers_.try_store(Location{own_.proposal->store, {.voters = own_.proposal->founders}});
 }
 
 // Then its members are probably only slow, and would be no faster in a new one.
@@ -318,6 +318,7 @@ std::vector<const Greeting*> StoreFinder::greetings_of(
     const std::vector<std::string>& addresses) const {
   std::vector<const Greeting*> hosts;
   for (const auto& address : addresses) {
+    if (!contacts_.contains(address)) continue;
     const auto& answer = contacts_.at(address).answer;
     if (!answer || !answer->greeting) continue;
     const MachineId machine = answer->greeting->machine;

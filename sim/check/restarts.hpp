@@ -2,6 +2,7 @@
 
 #include "check/ledger.hpp"
 #include "check/violation.hpp"
+#include "protocol/membership/roster.hpp"
 
 namespace polder::sim {
 
@@ -17,7 +18,9 @@ class RestartCheck : public Observer {
     const auto* start = std::get_if<effect::StartWorker>(&effect);
     if (!start || started_.insert(start->rank).second) return;
     const Pod pod = world_.settings.shape.pod_of(start->rank);
-    require(ledger_.was_hurt(pod) || ledger_.has_swapped(pod),
+    const PodView& first = ledger_.plan()->views.at(index(pod));
+    const bool began_short_handed = machines_of(first).size() < first.seats.size();
+    require(ledger_.was_hurt(pod) || ledger_.has_swapped(pod) || began_short_handed,
             "pod {} restarted, although no fault hit it", index(pod));
   }
 

@@ -6,6 +6,7 @@ namespace {
 using enum Change::Kind;
 
 constexpr std::size_t kMostHeldBytes = std::size_t{64} << 20;
+constexpr std::size_t kMostChangesToSearch = 4096;
 
 bool continues(const Change& last, const Change& next) {
   if (last.kind != next.kind || last.path != next.path) return false;
@@ -27,6 +28,31 @@ long FileSystem::access(const std::string& path, int mode) {
 
 void FileSystem::require_none_held() const {
   if (holds_changes()) throw NeedsBoundary{};
+}
+
+long FileSystem::read(const std::string& path, std::uint64_t offset, std::span<char> room,
+                      const std::function<long(std::span<char>)>& read_disk) const {
+  const auto status = held_status_.find(path);
+  if (status == held_status_.end()) return read_disk(room);
+  if (held_.size() > kMostChangesToSearch) throw NeedsBoundary{};
+  const auto room_from = [&](std::uint64_t place) {
+    return room.subspan(std::clamp(place, offset, offset + room.size()) - offset);
+  };
+  const auto creates = [&](const Change& change) {
+    return change.kind == kCreate && change.path == path;
+  };
+  room = room.first(room.size() - room_from(status->second.size).size());
+  const long on_disk = std::ranges::any_of(held_, creates) ? 0 : read_disk(room);
+  if (on_disk < 0) return on_disk;
+  std::ranges::fill(room_from(offset + on_disk), 0);
+  for (const Change& change : held_) {
+    if (change.path != path) continue;
+    const std::span<char> rest = room_from(change.number);
+    const std::uint64_t skipped = std::max(offset, change.number) - change.number;
+    if (change.kind == kResize) std::ranges::fill(rest, 0);
+    if (skipped < change.text.size()) change.text.copy(rest.data(), rest.size(), skipped);
+  }
+  return std::ssize(room);
 }
 
 void FileSystem::hold(Change change) {

@@ -17,19 +17,28 @@ class FileSystem {
 
   FileStatus status(const std::string& path, bool follows_links = true);
   long access(const std::string& path, int mode);
-  bool has_written(const std::string& path) const { return written_.has(path); }
+  bool has_written(const std::string& path) const {
+    return written_.has(path) || held_status_.contains(path);
+  }
 
   // What `look` finds out about `path`, once the disk has all that the program has written there.
   template <std::invocable Look>
-  auto look_at(const std::string& path, Look look,
-               ObservedLog::Topic topic = ObservedLog::Topic::kFileStatus) {
+  auto look_at(const std::string& path, Look look) {
     if (held_status_.contains(path)) throw NeedsBoundary{};
+    return look_at_disk(path, look, ObservedLog::Topic::kFileStatus);
+  }
+  // The same, without the changes that are held.
+  template <std::invocable Look>
+  auto look_at_disk(const std::string& path, Look look, ObservedLog::Topic topic) {
     return log_.get(topic, [&] {
       if (!written_.bring(path)) WrittenFiles::refuse_lost(path);
       return look();
     });
   }
   void require_none_held() const;
+  // Lays the held changes over what `read_disk` puts into the room.
+  long read(const std::string& path, std::uint64_t offset, std::span<char> room,
+            const std::function<long(std::span<char>)>& read_disk) const;
 
   void hold(Change change);          // of a file's content
   long await(const Change& change);  // any other

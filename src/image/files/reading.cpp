@@ -38,10 +38,8 @@ const Descriptor& real(OpenFile& file) {
   return file.real;
 }
 
-}  // namespace
-
-long read_named(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
-                std::span<char> room) {
+long read_disk(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
+               std::span<char> room) {
   const bool keeps_bytes =
       (file.size_at_opening <= kMostBytesOfSmallFile || disk.has_written(file.path)) &&
       log.spend(room.size(), kMostKeptBytesInSuperstep);
@@ -51,13 +49,21 @@ long read_named(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_
     if (keeps_bytes) return std::pair(size, std::string(bytes));
     return std::pair(size, std::string(chars_in(core::bytes_of(digest_of(bytes_in(bytes))[0]))));
   };
-  const auto first = disk.look_at(file.path, read, kContent);
+  const auto first = disk.look_at_disk(file.path, read, kContent);
   if (keeps_bytes) {
     first.second.copy(room.data(), room.size());
   } else if (log.is_replaying() && read() != first) {
     refuse_changed(file.path);
   }
   return first.first;
+}
+
+}  // namespace
+
+long read_named(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
+                std::span<char> room) {
+  return disk.read(file.path, offset, room,
+                   [&](std::span<char> part) { return read_disk(disk, log, file, offset, part); });
 }
 
 std::string list_folder(FileSystem& disk, const std::string& path) {

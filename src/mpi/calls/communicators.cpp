@@ -16,6 +16,13 @@ MPI_Group handle_for_group(Group group) {
   return group.empty() ? MPI_GROUP_EMPTY : groups().add(std::move(group));
 }
 
+Group those_of(MPI_Group first, bool are_in, MPI_Group second) {
+  Group some = groups()[first];
+  std::erase_if(
+      some, [&](int rank) { return (rank_in(groups()[second], rank) == MPI_UNDEFINED) == are_in; });
+  return some;
+}
+
 }  // namespace
 
 int MPI_Comm_rank(MPI_Comm comm, int* rank) {
@@ -72,6 +79,12 @@ int MPI_Comm_create(MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm) {
   return MPI_SUCCESS;
 }
 
+int MPI_Comm_create_group(MPI_Comm comm, MPI_Group group, int /*tag*/, MPI_Comm* newcomm) {
+  const Call call;
+  *newcomm = handle_for(communicators()[comm].make_child_among(groups()[group]));
+  return MPI_SUCCESS;
+}
+
 int MPI_Comm_compare(MPI_Comm comm1, MPI_Comm comm2, int* result) {
   const Call call;
   const Group& first = communicators()[comm1].members;
@@ -121,6 +134,26 @@ int MPI_Group_excl(MPI_Group group, int n, const int ranks[], MPI_Group* newgrou
   Group rest = groups()[group];
   for (const int rank : std::span(ranks, n)) std::erase(rest, member_of(groups()[group], rank));
   *newgroup = handle_for_group(std::move(rest));
+  return MPI_SUCCESS;
+}
+
+int MPI_Group_union(MPI_Group group1, MPI_Group group2, MPI_Group* newgroup) {
+  const Call call;
+  Group both = groups()[group1];
+  std::ranges::copy(those_of(group2, false, group1), std::back_inserter(both));
+  *newgroup = handle_for_group(std::move(both));
+  return MPI_SUCCESS;
+}
+
+int MPI_Group_intersection(MPI_Group group1, MPI_Group group2, MPI_Group* newgroup) {
+  const Call call;
+  *newgroup = handle_for_group(those_of(group1, true, group2));
+  return MPI_SUCCESS;
+}
+
+int MPI_Group_difference(MPI_Group group1, MPI_Group group2, MPI_Group* newgroup) {
+  const Call call;
+  *newgroup = handle_for_group(those_of(group1, false, group2));
   return MPI_SUCCESS;
 }
 

@@ -9,6 +9,7 @@ using namespace polder::mpi;
 namespace {
 
 bool is_initialized = false;
+thread_local bool is_main_thread = false;
 bool is_finalized = false;
 int thread_level = MPI_THREAD_SINGLE;
 
@@ -16,7 +17,7 @@ int thread_level = MPI_THREAD_SINGLE;
 
 int MPI_Init(int* /*argc*/, char*** /*argv*/) {
   const Call call;
-  is_initialized = true;
+  is_initialized = is_main_thread = true;
   return MPI_SUCCESS;
 }
 
@@ -34,6 +35,11 @@ int MPI_Initialized(int* flag) {
 int MPI_Query_thread(int* provided) {
   const Call call;
   *provided = thread_level;
+  return MPI_SUCCESS;
+}
+
+int MPI_Is_thread_main(int* flag) {
+  *flag = is_main_thread;
   return MPI_SUCCESS;
 }
 

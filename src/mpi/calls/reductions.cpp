@@ -74,6 +74,16 @@ int MPI_Exscan(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datat
   return MPI_SUCCESS;
 }
 
+int MPI_Reduce_local(const void* inbuf, void* inoutbuf, int count, MPI_Datatype datatype,
+                     MPI_Op op) {
+  const Call call;
+  const Buffer second(inoutbuf, count, datatype);
+  std::string result = second.packed();
+  combination(op, datatype)(Buffer(inbuf, count, datatype).packed(), result);
+  second.unpack(result);
+  return MPI_SUCCESS;
+}
+
 // Operands keep the order of their ranks, so every operation may be one that does not commute.
 int MPI_Op_create(MPI_User_function* user_fn, int /*commute*/, MPI_Op* op) {
   const Call call;

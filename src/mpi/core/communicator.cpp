@@ -8,6 +8,11 @@
 namespace polder::mpi {
 namespace {
 
+std::uint64_t digest_of(const auto& numbers) {
+  const auto* const bytes = reinterpret_cast<const char*>(numbers.data());
+  return std::hash<std::string_view>()({bytes, numbers.size() * sizeof numbers[0]});
+}
+
 Handles<Communicator> predefined_communicators() {
   Group all(board().ranks);
   std::iota(all.begin(), all.end(), 0);
@@ -44,8 +49,12 @@ std::optional<Communicator> Communicator::make_child(Group group) {
   const std::array descent{context, ++children};
   const int own = rank_in(group, board().rank);
   if (own == MPI_UNDEFINED) return std::nullopt;
-  const std::string_view bytes(reinterpret_cast<const char*>(descent.data()), sizeof descent);
-  return Communicator{std::hash<std::string_view>()(bytes), std::move(group), own};
+  return Communicator{digest_of(descent), std::move(group), own};
+}
+
+std::optional<Communicator> Communicator::make_child_among(const Group& group) {
+  return Communicator{.context = context + digest_of(group), .children = children_among[group]++}
+      .make_child(group);
 }
 
 int rank_in(const Group& group, int job_rank) {

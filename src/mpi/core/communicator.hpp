@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "mpi.h"
@@ -19,6 +20,7 @@ struct Communicator {
   Group members;
   int rank = 0;
   std::uint64_t children = 0;
+  std::map<Group, std::uint64_t> children_among;
   std::optional<std::vector<Dimension>> grid;
 
   int size() const { return static_cast<int>(members.size()); }
@@ -27,6 +29,8 @@ struct Communicator {
   // Every member calls this alike, and needs no message to agree on the context. Members that give
   // different groups give disjoint ones. None if this rank is not in its group.
   std::optional<Communicator> make_child(Group group);
+  // The same, but only the group's members call it.
+  std::optional<Communicator> make_child_among(const Group& group);
 };
 
 Handles<Communicator>& communicators();

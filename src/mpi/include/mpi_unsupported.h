@@ -82,7 +82,6 @@ int MPI_Neighbor_allgather(POLDER_ANY);
 int MPI_Neighbor_alltoall(POLDER_ANY);
 int MPI_Neighbor_alltoallv(POLDER_ANY);
 int MPI_Neighbor_alltoallw(POLDER_ANY);
-int MPI_Comm_create_group(POLDER_ANY);
 int MPI_Comm_spawn(POLDER_ANY);
 int MPI_Comm_get_parent(POLDER_ANY);
 int MPI_Intercomm_create(POLDER_ANY);

@@ -30,7 +30,8 @@ static void environment(void) {
   char text[MPI_MAX_LIBRARY_VERSION_STRING + MPI_MAX_ERROR_STRING];
   int number = 0, other = 0, *highest_tag = NULL;
   MPI_Query_thread(&number);
-  SHOW(number >= MPI_THREAD_SINGLE);
+  MPI_Is_thread_main(&other);
+  SHOW(number >= MPI_THREAD_SINGLE, other);
   MPI_Get_version(&number, &other);
   SHOW(number >= 3);
   MPI_Get_library_version(text, &number);
@@ -209,6 +210,8 @@ static void reductions(void) {
   SHOW_GOT();
   MPI_Exscan(own, got, 3, function, composition, WORLD);
   SHOW_GOT();
+  MPI_Reduce_local(own + 9, memcpy(got, own, 36), 3, function, composition);
+  SHOW_GOT();
   MPI_Op_free(&composition);
 
   struct {
@@ -332,6 +335,14 @@ static void communicators(void) {
   SHOW_GOT();
   MPI_Comm_create(WORLD, rest, &comm);
   show_communicator(comm);
+  MPI_Group made[3];
+  MPI_Group_union(last, all, made);
+  MPI_Group_intersection(made[0], rest, made + 1);
+  MPI_Group_difference(all, last, made + 2);
+  for (int i = 0; i < 3; ++i) {
+    MPI_Comm_create_group(WORLD, made[i], i, &comm);
+    show_communicator(comm);
+  }
   MPI_Group_free(&last);
 }
 

@@ -1,6 +1,7 @@
 // files ROUNDS shared|own: writes files in ways that a plain replay would spoil. With `shared`, all
 // ranks also write the same ones.
 #include <dirent.h>
+#include <fcntl.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -20,6 +21,17 @@ static void put(const char* name, const char* mode, int number) {
   require(file != NULL, name);
   fprintf(file, "%d%.*s\n", number, round_number % 5, ".....");
   fclose(file);
+}
+
+// As netCDF and HDF5 do.
+static void edit_in_place(int file) {
+  for (int edit = 0; edit < 8; ++edit) {
+    char bytes[100] = {(char)round_number, (char)edit};
+    const int from = rand() % 1000, to = rand() % 1000;
+    bytes[2] = (char)pread(file, bytes + 3, 90, from);
+    require(pwrite(file, bytes, sizeof bytes, to) > 0, "pwrite");
+    if (rand() % 8 == 0) require(ftruncate(file, 500 + from) == 0, "ftruncate");
+  }
 }
 
 static void write_own(FILE* journal) {
@@ -64,7 +76,9 @@ int main(int argc, char** argv) {
   snprintf(name, sizeof name, "rank%d", rank);
   require(mkdir(name, 0777) == 0 && chdir(name) == 0, name);
   FILE* journal = fopen("journal", "w");
+  const int records = open("records", O_RDWR | O_CREAT, 0666);
   for (; goes_on(round_number, atoi(argv[1])); ++round_number) {
+    edit_in_place(records);
     write_own(journal);
     if (shares) write_shared();
   }

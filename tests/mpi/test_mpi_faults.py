@@ -141,3 +141,22 @@ def test_no_timing_shows_in_wildcards_or_in_the_order_of_lines(start_job, tmp_pa
     assert calmly(220, 0) == calmly(220, 0x3F00) == calmly(220, 0x1526) != ""
     output = through_faults(start_job, tmp_path / "ours", ours, 0, 0x3F00)
     assert output == calmly(rounds_in(output), 0)
+
+
+def test_a_resume_names_a_file_that_has_changed_or_is_lost(start_job, tmp_path, gate):
+    ours = build(tmp_path, "polder-mpicc", "copier.c")
+    home, old_home = tmp_path / "home", tmp_path / "old"
+
+    def start(text):
+        prefix = inside(home)
+        (home / "input").write_text(text * 100_001)
+        options = f"--shape 1 --local 1 --save-every job=25 {CALM}"
+        return start_job(options, ours, prefix=prefix, directory=tmp_path / "job")
+
+    stop(start("a"))
+    assert "input has changed since the program read it" in start("b").finish().stderr
+    home.rename(old_home)
+    assert "goes on with output, but this machine lacks" in start("a").finish().stderr
+    shutil.copy2(old_home / "output", home)
+    rounds = int(rounds_in(finish(start("a"), gate)))
+    assert (home / "output").read_bytes()[2 << 20 :] == b"a" * (rounds - 1)

@@ -52,6 +52,7 @@ long ChangeMaker::change_content(const Change& change) {
     open_file_ = Descriptor(::open(change.path.c_str(), flags, change.number));
     if (!open_file_) return -errno;
   }
+  if (change.kind != kCreate) written_.note_here(change.path);
   const int file = open_file_.get();
   if (change.kind == kResize) return or_error(::ftruncate(file, change.number));
   if (change.kind == kSync) return or_error(::fdatasync(file));
@@ -74,6 +75,7 @@ long ChangeMaker::make_one(const Change& change) {
     case kSetMode:
       return or_error(::chmod(path, change.number));
     case kRemove:
+      if (!written_.bring(change.path)) return 0;
       return or_error(::unlinkat(AT_FDCWD, path, change.number));
     case kRename:
       return or_error(::rename(path, text));

@@ -5,6 +5,7 @@ namespace {
 
 using enum Change::Kind;
 
+constexpr auto kStatus = ObservedLog::Topic::kFileStatus;
 constexpr std::size_t kMostHeldBytes = std::size_t{64} << 20;
 constexpr std::size_t kMostChangesToSearch = 4096;
 
@@ -16,14 +17,18 @@ bool continues(const Change& last, const Change& next) {
 
 }  // namespace
 
+// A file that another disk has is still there for a program that only wants to replace it.
 FileStatus FileSystem::status(const std::string& path, bool follows_links) {
   if (const auto held = held_status_.find(path); held != held_status_.end()) return held->second;
-  return look_at(path, [&] { return status_of(path, follows_links); });
+  return log_.get(kStatus, [&] {
+    return written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
+  });
 }
 
 long FileSystem::access(const std::string& path, int mode) {
   if (held_status_.contains(path) && (mode & X_OK) == 0) return 0;
-  return look_at(path, [&] { return or_error(::access(path.c_str(), mode)); });
+  return log_.get(
+      kStatus, [&] { return written_.bring(path) ? or_error(::access(path.c_str(), mode)) : 0; });
 }
 
 void FileSystem::require_none_held() const {

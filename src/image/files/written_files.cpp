@@ -102,10 +102,13 @@ bool WrittenFiles::bring(const std::string& path) {
   // On the disk where it was written, whatever has become of it is the job's own doing.
   if (file.last.folder != identity_of_folder(folder_of(path)) || file.closings == 0) {
     const FileStatus now = status_of(path);
-    if (!now.follows(file.last.after) || now.size < file.last.after.size) {
+    const FileStatus& then = file.last.after;
+    // The user may have copied it here, with what was written after the save.
+    const bool has_grown = !file.copy && now.changed_ns >= then.changed_ns && now.size > then.size;
+    if (!has_grown && (!now.follows(then) || now.size < then.size)) {
       if (!file.copy) return false;
-      const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC,
-                                  file.last.after.mode & ACCESSPERMS));
+      const Descriptor out(
+          ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, then.mode & ACCESSPERMS));
       if (!out || write_at(out, 0, file.copy->bytes()) < 0) checked(-1, "cannot write " + path);
     }
   }

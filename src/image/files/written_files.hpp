@@ -26,6 +26,8 @@ class WrittenFiles {
   // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
   // written. False if there is no copy either.
   bool bring(const std::string& path);
+  void note_here(const std::string& path) { files_[path].is_here = true; }
+  FileStatus last_status(const std::string& path) const { return files_.at(path).last.after; }
 
   // Throws UsageError.
   [[noreturn]] static void refuse_lost(const std::string& path);

@@ -48,6 +48,9 @@ static void write_own(FILE* journal) {
   char name[32];
   snprintf(name, sizeof name, "frame%d", round_number);
   require(mkdir(name, 0777) == 0, name);
+  FILE* restart = fopen("restart", "w");  // too large for the image to keep
+  fseek(restart, 1 << 20, SEEK_SET);
+  require(fputs(name, restart) >= 0 && fclose(restart) == 0, "restart");
   put("draft", "w", round_number);
   if (round_number > 0) require(rename("latest", strcat(name, "/before")) == 0, "latest");
   require(rename("draft", "latest") == 0, "draft");

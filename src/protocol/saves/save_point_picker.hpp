@@ -1,6 +1,8 @@
 // Picks a superstep to save at: far enough ahead that the order reaches every worker first.
 #pragma once
 
+#include <optional>
+
 #include "model/position.hpp"
 #include "protocol/timer.hpp"
 
@@ -31,7 +33,24 @@ class SavePointPicker {
     double faded(Time now) const;
   };
 
+  // A stencil spreads its rounds over a superstep, so they tell how much of that is left.
+  class Legs {
+   public:
+    void observe(Time now, const Progress& before, const Progress& seen);
+    // How many supersteps may end within `lead`. None unless a recent one had such rounds.
+    std::optional<double> supersteps_within(Duration lead, Time now, Round sent) const;
+
+   private:
+    Round before_superstep_{};  // the last round that was seen in an earlier one
+    Time entered_;
+    std::size_t sightings_ = 0;  // of new rounds in this superstep
+    std::uint64_t rounds_ = 0;   // these three are of the last superstep that had enough sightings
+    Duration took_{};
+    Time ended_;
+  };
+
   Duration lead_;
+  Legs legs_;  // of the job
   Time now_;
   Position latest_;
   Position sampled_;

@@ -19,6 +19,9 @@ constexpr int kUsualSpread = 4;
 // A pod waits this many times as long as it would take to copy its log.
 constexpr int kPatienceForALog = 20;
 
+// A report may show a pod's superstep a little before or after the job's that it belongs to.
+constexpr std::uint64_t kFewInnerSupersteps = 2;
+
 // Copying goes on behind the steps, and takes about this share of its duration away from them. With
 // cores to spare, it takes only memory bandwidth.
 Duration cost_of_copying(Duration took, const Settings& settings) {
@@ -35,8 +38,10 @@ void SaveTimer::observe(const Spread& spread, bool waits) {
   if (!waits || (moved_ && now - *moved_ < 3 * kHeartbeat)) busy_ += now - observed_;
   observed_ = now;
 
+  inner_ = index(spread.slowest.levels.back().superstep);
   const Superstep of_job = spread.slowest[kJobLevel].superstep;
   if (std::exchange(job_superstep_, of_job) == of_job) return;
+  inner_in_last_ = inner_ - std::exchange(inner_at_job_superstep_, inner_);
   last_job_superstep_ = busy_ - std::exchange(busy_at_job_superstep_, busy_);
 }
 
@@ -66,9 +71,13 @@ bool SaveTimer::has_long_supersteps(Duration interval) const {
   return std::max(last_job_superstep_, busy_ - busy_at_job_superstep_) > interval;
 }
 
-// Lines are cheaper, so a pod saves alone only where they are too far apart.
+// Lines are cheaper, so a pod saves alone only where they are too far apart. With one
+// superstep of its own in each of the job's, as in a stencil, it has no more places to save than
+// they.
 bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
-  const bool can_wait = do_lines_come && !has_long_supersteps(interval);
+  const bool has_places =
+      std::max(inner_in_last_, inner_ - inner_at_job_superstep_) > kFewInnerSupersteps;
+  const bool can_wait = do_lines_come && !(has_places && has_long_supersteps(interval));
   return busy_ - busy_at_save_ > (can_wait ? 2 * interval + 1s : interval);
 }
 

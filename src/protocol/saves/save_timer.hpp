@@ -33,6 +33,9 @@ class SaveTimer {
   Time taken_;
   Time copied_ = context_.now;
   Superstep job_superstep_{};
+  std::uint64_t inner_ = 0;  // the pod's supersteps so far
+  std::uint64_t inner_at_job_superstep_ = 0;
+  std::uint64_t inner_in_last_ = 0;  // of the job's supersteps
 
   Time observed_ = context_.now;
   std::optional<Time> moved_;

@@ -90,6 +90,15 @@ TEST_F(Crashes, OfAStormAreForgottenInTheCalmAfterIt) {
   expect_gap(200s, 300s);
 }
 
+TEST_F(Crashes, ShowAStormFromTheSecondOn) {
+  crash(0, 24h);
+  expect_gap(12h, 13h);
+  crash(1, 20s);
+  expect_gap(20s, 20s);
+  context_.now += 1h;
+  expect_gap(1h, 2h);
+}
+
 TEST_F(Crashes, AreNotOutweighedByALongCalmBeforeThem) {
   crash(0, 24h);
   for (int pod = 1; pod < 8; ++pod) crash(pod, 40s);

@@ -1,5 +1,7 @@
 #include "protocol/saves/crash_rate.hpp"
 
+#include <algorithm>
+
 namespace polder {
 namespace {
 
@@ -17,6 +19,13 @@ void CrashRate::note_crash(Time now) {
   if (replays_.size() > kReplaysRemembered) replays_.pop_front();
 }
 
-Duration CrashRate::gap(Time now) const { return (now - replays_.front()) / std::ssize(replays_); }
+// A storm shows in its second crash, however long the calm before it was.
+Duration CrashRate::gap(Time now) const {
+  const auto count = std::ssize(replays_);
+  Duration least = (now - replays_.front()) / count;
+  for (std::ptrdiff_t since = 1; since + 1 < count; ++since)
+    least = std::min(least, (now - replays_[count - 1 - since]) / since);
+  return least;
+}
 
 }  // namespace polder

@@ -3,6 +3,7 @@
 #include <random>
 #include <set>
 
+#include "worker/arrays/private_bytes.hpp"
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder {
@@ -42,6 +43,37 @@ TEST(Chains, GiveALargeSaveItsBytesAndDigests) {
   EXPECT_TRUE(load_string(chain) == text);
   for (const Piece& piece : chain.front().pages) {
     ASSERT_EQ(piece->known_digest(), digest_of(piece->bytes()));
+  }
+}
+
+struct Text : core::Keepsake {
+  std::vector<Bytes> save() override { return {}; }
+  void load(Bytes saved) override { text = chars_in(saved); }
+
+  std::string text = "not loaded";
+};
+
+TEST(Chains, OfAKeepsakeHoldItsPartsAndShareThePiecesThatStay) {
+  std::mt19937 random(1);
+  Chain chain;
+  for (const std::size_t size : {0, 5, 4088, 7'000'000, 262'136, 700'000, 0}) {
+    std::string text(size, '\0');
+    std::ranges::generate(text, [&] { return static_cast<char>(random()); });
+    for (const bool is_new : {true, false}) {
+      if (size > 0) ++text[size / 2];
+      std::vector<Bytes> parts{{}};
+      for (Bytes rest = bytes_in(text); !rest.empty(); rest = rest.subspan(parts.back().size()))
+        parts.push_back(rest.first(std::min<std::size_t>(rest.size(), random() % 400'000)));
+      const Chain before = std::exchange(chain, worker::chain_of(parts, heap(), chain));
+      Text loaded;
+      worker::load_into(loaded, chain);
+      ASSERT_TRUE(loaded.text == text && load_string(chain) == text);
+      if (is_new || size == 0) continue;
+      const auto is_fresh = [&](const Piece& piece) {
+        return std::ranges::count(before.front().pages, piece) == 0;
+      };
+      EXPECT_EQ(std::ranges::count_if(chain.front().pages, is_fresh), 1);
+    }
   }
 }
 

@@ -10,8 +10,10 @@
 
 namespace polder::worker {
 
-// What store_string() would make of the parts, with no earlier chain to share pages with.
-Chain chain_of(std::span<const Bytes> parts, Allocator& allocator);
+// What load_string() reads as the parts, end to end. It shares the pieces that have not changed
+// since `earlier`.
+Chain chain_of(std::span<const Bytes> parts, Allocator& allocator, const Chain& earlier = {});
+void load_into(core::Keepsake& keepsake, const Chain& chain);
 
 class PrivateBytes {
  public:
@@ -31,13 +33,14 @@ class PrivateBytes {
   std::shared_ptr<const core::Keepsake> keepsake() const { return keepsake_.lock(); }
 
   Chain snapshot(Allocator& allocator) {
-    if (const auto keepsake = keepsake_.lock()) return chain_of(keepsake->save(), allocator);
+    if (const auto keepsake = keepsake_.lock())
+      return chain_ = chain_of(keepsake->save(), allocator, chain_);
     if (std::exchange(dirty_, false)) store_string(chain_, bytes_, allocator);
     return chain_;
   }
   void restore(Chain chain) {
-    if (const auto keepsake = keepsake_.lock()) return keepsake->load(bytes_in(load_string(chain)));
     chain_ = std::move(chain);
+    if (const auto keepsake = keepsake_.lock()) return load_into(*keepsake, chain_);
     bytes_ = load_string(chain_);
     dirty_ = false;
   }

@@ -96,12 +96,6 @@ Segment make_segment(std::span<const PageRef> pages, Allocator& allocator, Purpo
   return segment;
 }
 
-std::uint64_t stored_length(const Chain& chain) {
-  std::uint64_t length = 0;
-  read_chain(chain, 0, std::as_writable_bytes(std::span(&length, 1)));
-  return length;
-}
-
 }  // namespace
 
 const std::byte* bytes_of_page(const Chain& chain, std::uint64_t number) {
@@ -147,6 +141,12 @@ void update_chain(Chain& chain, std::vector<PageRef> pages, Allocator& allocator
   // Pages that have gone back to zero drop out here.
   if (merged) drop_unchanged(chain, pages);
   if (!pages.empty()) chain.push_back(make_segment(pages, allocator, purpose));
+}
+
+std::uint64_t stored_length(const Chain& chain) {
+  std::uint64_t length = 0;
+  read_chain(chain, 0, std::as_writable_bytes(std::span(&length, 1)));
+  return length;
 }
 
 void store_string(Chain& chain, std::string_view bytes, Allocator& allocator) {

@@ -31,6 +31,7 @@ void update_chain(Chain& chain, std::vector<PageRef> pages, Allocator& allocator
 
 // A space that holds one byte string of any length, for a save.
 void store_string(Chain& chain, std::string_view bytes, Allocator& allocator);
+std::uint64_t stored_length(const Chain& chain);
 std::string load_string(const Chain& chain);
 
 }  // namespace polder

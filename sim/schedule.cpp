@@ -17,6 +17,7 @@
 #include "nemesis.hpp"
 #include "program/generator.hpp"
 #include "program/player.hpp"
+#include "program/swapper.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
 #include "restores.hpp"
@@ -35,15 +36,25 @@ Features features_of(std::uint64_t seed) {
           .fetches = seed >= kFirstSeedWithFetches};
 }
 
+Script script_of(std::uint64_t seed, const Scenario& scenario) {
+  const Shape& shape = scenario.settings.shape;
+  return seed >= kFirstSeedOfSwaps
+             ? script_of_swaps(shape, scenario.job_supersteps, features_of(seed))
+             : random_script(seed, shape, scenario.job_supersteps, features_of(seed));
+}
+
 class Schedule : Observer {
  public:
   Schedule(std::uint64_t seed, Verbosity verbosity, Plant plant,
            const std::vector<FaultKind>& favoured)
       : scenario_(random_scenario(seed, favoured)),
-        script_(random_script(seed, scenario_.settings.shape, scenario_.job_supersteps,
-                              features_of(seed))),
+        script_(script_of(seed, scenario_)),
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
-               [this](Port& port) { play(port, script_, [this] { return mix(0, ++looks_); }); }),
+               [this, seed](Port& port) {
+                 const auto look = [this] { return mix(0, ++looks_); };
+                 seed >= kFirstSeedOfSwaps ? play_swaps(port, script_, look)
+                                           : play(port, script_, look);
+               }),
         trace_(world_, verbosity),
         saboteur_(world_, plant),
         random_(mix(seed, 4)),

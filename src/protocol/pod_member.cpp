@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/leaders/pod_tree.hpp"
 #include "protocol/lifecycle/first_mark.hpp"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration kGapBetweenVotersMarks = 250ms;
 constexpr Duration kLongestWaitForLastLines = 10s;
+// Each new size is news to every machine.
+constexpr std::uint64_t kSaveSizeStepBytes = std::uint64_t{16} << 20;
 
 std::string names_of(const std::vector<Member>& members) {
   std::vector<std::string> names;
@@ -46,9 +49,46 @@ void PodMember::note_new_view(Pod pod) {
   }
 }
 
+// A planned view starts where all stand. And a drill kills one worker to see the whole pod replay.
+void PodMember::suspend_or_stop_workers() {
+  const bool has_lost_a_machine = !view().fault.empty() && !view().evicted.empty();
+  const auto is_still_own = [&](const auto& entry) {
+    return context_.roster->occupant(entry.first).id == context_.self.id;
+  };
+  // Collected files of a later view take the place of an earlier view's, whatever their position.
+  if (!has_lost_a_machine || context_.settings.notes_results) return stop_workers();
+  if (!std::ranges::all_of(workers_by_seat_, is_still_own) || triage_.has_a_symptom() ||
+      is_stranded(context_, view()) || !reads_.is_idle() || causes_.has_waiting_worker())
+    return stop_workers();
+  for (auto& [seat, seat_workers] : workers_by_seat_) {
+    if (seat_workers.is_started() && seat_workers.can_outlast_rollback_to(orders_.standing.base)) {
+      seat_workers.suspend(observations_.take_back(seat));
+    } else {
+      seat_workers.stop();
+    }
+  }
+}
+
+SeatWorkers* PodMember::suspended_workers_of(Rank rank) {
+  const auto found = workers_by_seat_.find(context_.seating.seat_of(rank));
+  return found != workers_by_seat_.end() && found->second.is_suspended() ? &found->second : nullptr;
+}
+
+void PodMember::end_suspension(Seat seat, SeatWorkers& seat_workers) {
+  if (!seat_workers.can_outlast_rollback_to(*orders_.standing.start) ||
+      !observations_.has_kept_log(seat))
+    return seat_workers.stop();
+  for (input::WorkerSaid& said : seat_workers.go_on()) take(said.rank, std::move(said.message));
+  seat_workers.obey(orders_);
+  context_.emit(effect::Note{"kept",
+                             fmt::format("the workers of seat {} keep their state", index(seat)),
+                             pod_,
+                             {{"seat", index(seat)}}});
+}
+
 void PodMember::enter_view() {
   context_.post.set_postmark({pod_, view().number});
-  stop_workers();
+  suspend_or_stop_workers();
   for (const Seat seat : context_.seating.seats(pod_)) {
     if (context_.roster->occupant(seat).id == context_.self.id) {
       workers_by_seat_.try_emplace(seat, context_, publication_store_, log_spiller_, seat);
@@ -154,7 +194,13 @@ void PodMember::obey(Orders orders) {
   orders_ = std::move(orders);
   context_.shelved = orders_.standing.shelved;
   is_newcomer_ = false;
-  if (!std::exchange(term_->has_orders, true)) image_store_.drop_torn(orders_.standing);
+  if (!std::exchange(term_->has_orders, true)) {
+    std::set<Seat> going_on;
+    for (const auto& [seat, seat_workers] : workers_by_seat_) {
+      if (seat_workers.is_suspended()) going_on.insert(seat);
+    }
+    image_store_.drop_torn(orders_.standing, going_on);
+  }
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.obey(orders_);
   observations_.trim(orders_.standing.base, orders_.standing.copies_whole);
   for (const Level level : context_.settings.shape.levels()) {
@@ -174,6 +220,8 @@ void PodMember::take(Rank rank, FromWorker message) {
   if (failure_) return;  // it may be the agent's, about an input on which this message rests
   if (std::holds_alternative<from_worker::SawSeats>(message)) {
     take_newer(context_.entries, {{kSeesSeatsEntry, {1}}});
+  } else if (SeatWorkers* suspended = suspended_workers_of(rank)) {
+    suspended->set_aside({rank, std::move(message)});
   } else if (is_running(rank) && !observations_.takes(rank, message)) {
     pass_on(rank, std::move(message));
   }
@@ -207,6 +255,7 @@ void PodMember::hold(Rank rank, from_worker::Fail failure) {
 }
 
 void PodMember::note_end(const input::WorkerEnded& ended) {
+  if (SeatWorkers* suspended = suspended_workers_of(ended.rank)) suspended->stop();
   if (!is_running(ended.rank) || failure_) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
@@ -284,9 +333,11 @@ bool PodMember::start_workers() {
   bool all = true;
   for (auto& [seat, seat_workers] : workers_by_seat_) {
     if (seat_workers.is_started()) continue;
+    std::optional<ObservedByRank> observed = causes_.recall(seat, *orders_.standing.start);
+    if (observed && seat_workers.is_suspended()) end_suspension(seat, seat_workers);
+    if (seat_workers.is_started()) continue;
     std::optional<Image> image =
         image_store_.fetch(seat, *orders_.standing.start, orders_.standing);
-    std::optional<ObservedByRank> observed = causes_.recall(seat, *orders_.standing.start);
     if (image && observed) {
       seat_workers.start(std::move(*image), orders_, std::move(*observed));
     } else {
@@ -395,6 +446,8 @@ void PodMember::report() {
     report.spread->include(seat_workers.spread());
     report.burden.include(seat_workers.burden());
   }
+  std::uint64_t& largest = context_.decisions.seat_save_bytes;
+  largest = std::max(largest, report.burden.save_bytes / kSaveSizeStepBytes * kSaveSizeStepBytes);
   // The leader may be a spare that has not heard of this view, and may never hear from the store.
   if (!term_->has_orders && !term_->leader)
     context_.post.send(view().seats.front(), ViewNews{pod_, view()});
@@ -406,6 +459,19 @@ void PodMember::lead() {
   if (directs()) job_leader_->think(root_position()[kJobLevel]);
   term_->leader->send_orders();
   pod_summaries_.circulate();
+}
+
+// A crash keeps a save from counting, but not from being started from.
+const Save& PodMember::likeliest_start(const std::vector<Member>& suspects) const {
+  const auto has_a_sound_holder = [&](const auto& seat) {
+    return std::ranges::any_of(seat.second, [&](MachineId id) { return !includes(suspects, id); });
+  };
+  for (const auto& [save, holders] : std::views::reverse(orders_.standing.stock)) {
+    if (can_start_from(save, context_.decisions.committed) &&
+        std::ranges::all_of(holders, has_a_sound_holder))
+      return save;
+  }
+  return orders_.standing.base;
 }
 
 void PodMember::change_view_if_needed() {
@@ -420,7 +486,8 @@ void PodMember::change_view_if_needed() {
       return view_changer.propose({.evicted = lost, .fault = fault}, base);
     return context_.conclude(Outcome::kHalted, fault + ", and protection is off");
   }
-  view_changer.prepare_to_replace(term_->failure_detector.suspects(), base);
+  if (const std::vector<Member> suspects = term_->failure_detector.suspects(); !suspects.empty())
+    view_changer.prepare_to_replace(suspects, likeliest_start(suspects));
   if (triage_.has_a_symptom()) {
     if (const std::optional<Change> cure = triage_.judge(view_changer))
       view_changer.propose(*cure, base);

@@ -84,6 +84,10 @@ class PodMember {
   };
 
   void enter_view();
+  void suspend_or_stop_workers();
+  SeatWorkers* suspended_workers_of(Rank rank);
+  void end_suspension(Seat seat, SeatWorkers& seat_workers);
+  const Save& likeliest_start(const std::vector<Member>& suspects) const;
   void hold(Rank rank, from_worker::Fail failure);
   void obey(Orders orders);
   void pass_on(const Contact& from, RoundMessage message);

@@ -33,6 +33,21 @@ TEST(Arena, ReusesTheSlotThatWasFreedLast) {
   EXPECT_EQ(arena.offset_of(*arena.allocate(8000)), offset);
 }
 
+TEST(Arena, KeepsSlotsReadyUntilItIsToldNotTo) {
+  constexpr std::uint64_t kBytes = 10 * kMaxPieceBytes;
+  asio::io_context loop;
+  Arena arena;
+  arena.keep_ready(kBytes);
+  EXPECT_TRUE(run_until(loop, [&] { return arena.bytes_free() == kBytes; }));
+  for (int period = 0; period < 2; ++period) arena.trim();
+  EXPECT_EQ(arena.bytes_free(), kBytes);
+  to_blob(std::vector<std::byte>(kBytes), arena);
+  EXPECT_EQ(resident_bytes(arena), kBytes);
+  arena.keep_ready(0);
+  for (int period = 0; period < 2; ++period) arena.trim();
+  EXPECT_TRUE(run_until(loop, [&] { return resident_bytes(arena) == 0; }));
+}
+
 TEST(Arena, TrimFreesOnlyWhatLayUnusedForAWholePeriod) {
   Arena arena;
   const Piece held = random_piece(kMaxPieceBytes, 1, arena);

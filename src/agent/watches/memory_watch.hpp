@@ -1,5 +1,5 @@
 // Looks after this machine's memory. A seated machine tells how much its workers use, and a spare
-// keeps that much warm.
+// keeps that much warm, and room for the copies that it will fetch.
 #pragma once
 
 #include "agent/watches/warm_memory.hpp"
@@ -26,6 +26,7 @@ class MemoryWatch {
   const Reporter& reporter_;
   std::string name_;
   WarmMemory warm_memory_;
+  std::uint64_t save_bytes_ = 0;  // for which a spare has its arena ready
   Time trim_due_;
   Time weighing_due_;
 };

@@ -11,10 +11,10 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096;
-constexpr std::uint64_t kShareOfAvailable = 4;
 
 void hold_until_stopped(const std::stop_token& stop, std::uint64_t wanted) {
-  const std::size_t bytes = std::min(wanted, available_memory_bytes() / kShareOfAvailable);
+  const std::size_t bytes =
+      std::min(wanted, available_memory_bytes() / WarmMemory::kShareOfAvailable);
   void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return;
   ::madvise(memory, bytes, MADV_HUGEPAGE);

@@ -10,6 +10,8 @@ namespace polder {
 
 class WarmMemory {
  public:
+  static constexpr std::uint64_t kShareOfAvailable = 4;  // it takes at most one part in so many
+
   // In the background. The kernel may take the pages back whenever memory is short.
   void hold_at_least(std::uint64_t bytes);
   void release();

@@ -12,10 +12,13 @@ namespace polder {
 
 class Arena::Pool {
  public:
-  Slot take(std::size_t size_class) {
+  enum class Want : bool { kAny, kFresh };
+
+  Slot take(std::size_t size_class, Want want = Want::kAny) {
     const std::scoped_lock lock(mutex_);
     FreeSlots& free = free_[size_class];
-    Slot slot{.size_class = static_cast<std::uint8_t>(size_class), .fresh = free.backed.empty()};
+    Slot slot{.size_class = static_cast<std::uint8_t>(size_class),
+              .fresh = want == Want::kFresh || free.backed.empty()};
     std::vector<std::uint64_t>& stack = slot.fresh ? free.holes : free.backed;
     if (stack.empty()) stack.push_back(extend(slot_bytes(size_class)));
     slot.offset = stack.back();
@@ -118,7 +121,25 @@ Arena::Reservation Arena::reserve(std::size_t size_class) {
   return {slot, std::make_shared<Lease>(bytes, slot, pool_)};
 }
 
+// Each is free as soon as it is backed, since a copy may already be coming.
+void Arena::keep_ready(std::uint64_t bytes) {
+  const std::size_t slots = bytes / kMaxPieceBytes;
+  if (std::exchange(ready_slots_, slots) == slots) return;
+  warmer_ = std::jthread([pool = pool_, bytes](const std::stop_token& stop) {
+    try {
+      while (!stop.stop_requested() && pool->bytes_free() + pool->bytes_in_use() < bytes) {
+        const Slot slot = pool->take(size_class_of(kMaxPieceBytes), Pool::Want::kFresh);
+        pool->mapping.prepare(slot, kMaxPieceBytes);
+        pool->give_back(slot);
+      }
+    } catch (const std::bad_alloc&) {
+      return;  // whoever needs the room will say so
+    }
+  });
+}
+
 void Arena::trim() {
+  if (ready_slots_ > 0) return;
   std::array<std::vector<std::uint64_t>, kSizeClasses> idle;
   for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
     idle[size_class] = pool_->take_idle(size_class);

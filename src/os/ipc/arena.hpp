@@ -27,6 +27,10 @@ class Arena : public Allocator {
   // Freeing a GiB takes a third of a second, so the work goes on in the background.
   void trim();
 
+  // Backs so many bytes of the largest slots, in the background, and spares them in trim(). Zero
+  // ends both. Call it from the thread that calls trim().
+  void keep_ready(std::uint64_t bytes);
+
   // A whole slot for a worker to fill. Its pages are untouched, so the worker pays for the faults.
   struct Reservation {
     Slot slot;
@@ -42,6 +46,8 @@ class Arena : public Allocator {
   class Lease;
   std::shared_ptr<Pool> pool_;
   std::jthread trimmer_;
+  std::size_t ready_slots_ = 0;
+  std::jthread warmer_;
 };
 
 }  // namespace polder

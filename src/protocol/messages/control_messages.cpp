@@ -27,6 +27,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
   longest_step = std::max(longest_step, other.longest_step);
+  seat_save_bytes = std::max(seat_save_bytes, other.seat_save_bytes);
   is_origin_placed = is_origin_placed || other.is_origin_placed;
   undrained = std::max(undrained, other.undrained);
 }

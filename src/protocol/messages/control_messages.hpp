@@ -43,6 +43,7 @@ struct JobDecisions {
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
   Duration longest_step{};  // for which a seat has computed between two rounds, rounded up
+  std::uint64_t seat_save_bytes = 0;  // and about the largest save of a seat
 
   bool is_origin_placed = false;  // the seated machines need no spare's files of it
   std::optional<Pod> undrained;   // the job is stopping because this pod cannot grant a drain
@@ -68,8 +69,8 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step,
-                is_origin_placed, undrained, needs_causes, last_line, printed_bytes, has_kept_lines,
-                followed, heirs, shown_causes)
+                seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
+                printed_bytes, has_kept_lines, followed, heirs, shown_causes)
 };
 
 // The slowest and the fastest of some workers.

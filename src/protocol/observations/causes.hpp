@@ -26,6 +26,7 @@ class Causes {
   // The worker is told once all that it has seen is on disk.
   void take(Rank rank, const from_worker::AwaitCauses& await);
   bool holds_up(Rank rank) const { return waiting_.contains(rank); }
+  bool has_waiting_worker() const { return !waiting_.empty(); }
 
   // Only on the root.
   bool allows_lines(Round round) { return gatherer_.value().allows_lines(round); }

@@ -17,6 +17,7 @@ void Observations::enter_view() {
   ruling_.reset();
   feeds_.clear();
   waiting_.clear();
+  had_observed_ = observes_;
   testifying_.release();
   for (const Seat seat : context_.seating.seats(pod_)) {
     for (const Member& holder : context_.roster->holders(seat)) {
@@ -230,6 +231,18 @@ bool Observations::takes(Rank rank, FromWorker& message) {
   if (!waiting_.contains(seat) && is_held(seat, log_end)) return false;
   waiting_[seat].push_back({{rank, std::move(message)}, log_end});
   return true;
+}
+
+std::vector<input::WorkerSaid> Observations::take_back(Seat seat) {
+  std::vector<input::WorkerSaid> held;
+  for (Waiting& one : waiting_[seat]) held.push_back(std::move(one.said));
+  waiting_.erase(seat);
+  return held;
+}
+
+bool Observations::has_kept_log(Seat seat) const {
+  const std::map<Seat, MachineId>& sources = ruling_.value().sources;
+  return sources.empty() ? !had_observed_ : sources.at(seat) == context_.self.id;
 }
 
 std::optional<input::WorkerSaid> Observations::release() {

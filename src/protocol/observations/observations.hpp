@@ -33,6 +33,10 @@ class Observations {
   // unless it is an observation.
   bool takes(Rank rank, FromWorker& message);
   std::optional<input::WorkerSaid> release();
+  // All of a seat's that is still held. Call it before enter_view(), which drops that.
+  std::vector<input::WorkerSaid> take_back(Seat seat);
+  // Once recall() has succeeded: whether this view goes on from all that the seat had observed.
+  bool has_kept_log(Seat seat) const;
 
   // This machine has every log that it should hold in this view.
   bool is_whole() const;
@@ -73,6 +77,7 @@ class Observations {
   std::optional<LogRuling> ruling_;
   std::map<Seat, LogFeed> feeds_;
   std::map<Seat, std::deque<Waiting>> waiting_;
+  bool had_observed_ = false;  // as it began
   Throttle testifying_;
 };
 

@@ -17,6 +17,8 @@ void SeatWorkers::stop() {
     if (!workers_[at].ended) context_.emit(effect::StopWorker{ranks_.first + at});
   }
   workers_.clear();
+  last_with_mates_ = {};
+  set_aside_.reset();
   saves_.stop();
   log_.stop();
 }
@@ -47,6 +49,22 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
   obey(orders);
 }
 
+bool SeatWorkers::concerns_mates(const from_worker::Send& part) const {
+  const auto is_own = [&](Rank rank) { return ranks_.contains(rank); };
+  return part.level == context_.settings.shape.pod_level() &&
+         (part.level == kJobLevel || !part.sources || !std::ranges::all_of(*part.sources, is_own) ||
+          !std::ranges::all_of(part.parcels, is_own, &Parcel::to));
+}
+
+// Workers that have sent nothing since the save lose next to nothing, and may have been read from.
+bool SeatWorkers::can_outlast_rollback_to(const Save& save) const {
+  const auto is_beyond = [&](const Worker& worker) {
+    return !worker.ended && worker.position[kJobLevel].sent > save.position[kJobLevel].sent;
+  };
+  return !workers_.empty() && last_with_mates_ <= save.position.levels.back().passed &&
+         std::ranges::all_of(workers_, is_beyond);
+}
+
 void SeatWorkers::tell_all(const ToWorker& message) {
   for (const Rank rank : ranks_) {
     if (!workers_[ranks_.offset(rank)].done) context_.emit(effect::TellWorker{rank, message});
@@ -68,6 +86,7 @@ std::optional<Image> SeatWorkers::take(Rank rank, FromWorker message) {
     for (const Rank sender : Range<Rank>{rank, 1 + part->followers}) {
       workers_.at(ranks_.offset(sender)).position = part->position;
     }
+    if (concerns_mates(*part)) last_with_mates_ = part->position[part->level].sent;
     part->tally.claim.rank = rank;
     log_.take(std::move(*part));
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {

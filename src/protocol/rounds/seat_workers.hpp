@@ -13,7 +13,16 @@ class SeatWorkers {
 
   void stop();
   void start(Image image, const Orders& orders, ObservedByRank observed = {});
-  bool is_started() const { return !workers_.empty(); }
+  bool is_started() const { return !workers_.empty() && !is_suspended(); }
+
+  // A mate's replay needs only this seat's log, unless the seat has had a part in one of the pod's
+  // own rounds since the save. If not, its workers need not roll back (journal/survivors.md).
+  bool can_outlast_rollback_to(const Save& save) const;
+  // Until a new view has its orders, they get nothing, and what they say is set aside.
+  void suspend(std::vector<input::WorkerSaid> unheard) { set_aside_ = std::move(unheard); }
+  bool is_suspended() const { return set_aside_.has_value(); }
+  void set_aside(input::WorkerSaid said) { set_aside_.value().push_back(std::move(said)); }
+  std::vector<input::WorkerSaid> go_on() { return std::exchange(set_aside_, {}).value(); }
 
   // Returns the seat's image when the last worker has saved.
   std::optional<Image> take(Rank rank, FromWorker message);
@@ -51,6 +60,7 @@ class SeatWorkers {
     }
   };
 
+  bool concerns_mates(const from_worker::Send& part) const;
   void tell_all(const ToWorker& message);
 
   Context& context_;
@@ -58,6 +68,8 @@ class SeatWorkers {
   SeatLog log_;
   SeatSaves saves_{context_, log_, ranks_.count};
   std::vector<Worker> workers_;
+  Round last_with_mates_{};  // of the pod's rounds
+  std::optional<std::vector<input::WorkerSaid>> set_aside_;
 };
 
 }  // namespace polder

@@ -309,7 +309,7 @@ void ImageStore::follow(const Orders::Standing& orders) {
   drop_unneeded(orders);
 }
 
-void ImageStore::drop_torn(const Orders::Standing& orders) {
+void ImageStore::drop_torn(const Orders::Standing& orders, const std::set<Seat>& going_on) {
   copier_.abandon_if([&](const Item& item) {
     const auto is_of = [&](const Stock& stock) {
       return Item::image(item.seat, stock.save.point) == item;
@@ -318,7 +318,8 @@ void ImageStore::drop_torn(const Orders::Standing& orders) {
   });
   std::erase_if(images_, [&](const auto& entry) {
     const Save& save = entry.second.save;
-    return is_own_image(entry.first) && ordinal(save) > ordinal(*orders.start) &&
+    return is_own_image(entry.first) && !going_on.contains(entry.first.seat) &&
+           ordinal(save) > ordinal(*orders.start) &&
            std::ranges::count(orders.stock, save, &Stock::save) == 0;
   });
 }

@@ -35,8 +35,8 @@ class ImageStore {
   void note_new_view();
 
   // Call it with a view's first orders. A save that a crash has left incomplete is of no use, and
-  // would lie in memory beside the next.
-  void drop_torn(const Orders::Standing& orders);
+  // would lie in memory beside the next. But the seats that go on will not make their parts again.
+  void drop_torn(const Orders::Standing& orders, const std::set<Seat>& going_on = {});
 
   void serve(const Contact& asker, const Item& item);
   void note_use(const Item& item);

@@ -6,11 +6,16 @@ namespace {
 // After this long without a warning, the suspect must have spoken.
 constexpr Duration kWarningLapses = 2s;
 
+bool is_later_save(const Item& item, const Item& other) {
+  return item.seat == other.seat && item.level == other.level && item.number > other.number;
+}
+
 }  // namespace
 
 // One image at a time, so that a wave of false suspicions cannot flood the network.
 void Prefetcher::receive(const Letter& letter) {
   if (const auto* warning = std::get_if<Forewarning>(&letter.message)) {
+    if (wanted_ && is_later_save(warning->item, *wanted_)) give_up();
     if (!wanted_) wanted_ = warning->item;
     if (warning->item != wanted_) return;
     warned_ = context_.now;
@@ -26,7 +31,10 @@ void Prefetcher::receive(const Letter& letter) {
 
 void Prefetcher::think() {
   if (wanted_) copier_.sweep();
-  if (!wanted_ || context_.now - warned_ < kWarningLapses) return;
+  if (wanted_ && context_.now - warned_ >= kWarningLapses) give_up();
+}
+
+void Prefetcher::give_up() {
   copier_.abandon_if([](const Item&) { return true; });
   take();
 }

@@ -17,6 +17,8 @@ class Prefetcher {
   std::optional<std::pair<Item, Frame>> take();
 
  private:
+  void give_up();
+
   Context& context_;
   Copier& copier_;
   std::optional<Item> wanted_;

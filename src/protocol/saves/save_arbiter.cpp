@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace polder {
-namespace {
-
-// A line holds no log, so a pod may go back to it only if no other pod can go back further.
-bool can_start_from(const Save& save, Superstep committed) {
-  return !is_line(save) || save.point.superstep <= committed;
-}
-
-}  // namespace
 
 SaveArbiter::SaveArbiter(Context& context, Pod pod, const MemberReports& reports,
                          const Spread& spread, Orders::Standing& orders)

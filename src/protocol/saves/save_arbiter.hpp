@@ -9,6 +9,11 @@
 
 namespace polder {
 
+// A line holds no log, so a pod may go back to it only if no other pod can go back further.
+inline bool can_start_from(const Save& save, Superstep committed) {
+  return !is_line(save) || save.point.superstep <= committed;
+}
+
 // Lives for one view, on the leader. It keeps the `start`, `base`, `stock` and `copied` of the
 // orders, and follows the reports and the workers' spread as they change.
 class SaveArbiter {

@@ -66,7 +66,10 @@ struct ArrayInfo {
   Element element;
   std::size_t dimensions = 1;
   bool per_pod = false;
+  bool is_field = false;  // of a stencil, so its tiles move
 };
+
+struct HeldField;
 
 struct TransferEnd {
   ArrayId array{};
@@ -260,6 +263,15 @@ class Worker {
   virtual void begin_swap(StepId step, std::span<const Packet> packets,
                           std::span<const int> sources) = 0;
   virtual std::vector<Packet> end_swap(StepId step) = 0;
+
+  // For stencils: see polder/field_holder.hpp. Any thread may say that a field is about to change
+  // in place. A fence is one more boundary of the job, which each advance of an open stencil needs
+  // at its start and at its end.
+  virtual ArrayId declare_field(const HeldField& field) = 0;
+  virtual void will_change(ArrayId field) = 0;
+  virtual void will_move(ArrayId field) = 0;  // to other workers, outside an advance
+  virtual void set_advancing(bool is_advancing) = 0;
+  virtual void fence_fields(StepId step) = 0;
 
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;

@@ -8,8 +8,13 @@
 namespace polder {
 
 // Takes a new value at every step. It starts as zeros, and is zero beyond the grid.
+// With its number of dimensions, it is also an Array. A kernel needs only the Field<T>.
+template <Plain T, std::size_t N = 0>
+struct Field : Field<T>, Array<T, N> {
+  using Field<T>::id;
+};
 template <Plain T>
-struct Field {
+struct Field<T, 0> {
   std::size_t id = 0;
 };
 
@@ -21,8 +26,12 @@ struct Constant {
 
 // What the kernel notes about a cell, such as its greatest value so far. It starts as zeros, is
 // changed in place, and no other cell may depend on it.
+template <Plain T, std::size_t N = 0>
+struct Record : Record<T>, Array<T, N> {
+  using Record<T>::id;
+};
 template <Plain T>
-struct Record {
+struct Record<T, 0> {
   std::size_t id = 0;
 };
 
@@ -171,14 +180,12 @@ class Stencil {
 
   // By its name, a later program can inherit it.
   template <Plain T>
-  Field<T> field(std::string name = {}) {
-    return {core_->add_field(
-        {core::FieldKind::kStepped, std::vector<std::byte>(sizeof(T)), {}, std::move(name)})};
+  Field<T, N> field(std::string name = {}) {
+    return declare<Field<T, N>, T>(core::FieldKind::kStepped, std::move(name));
   }
   template <Plain T>
-  Record<T> record(std::string name = {}) {
-    return {core_->add_field(
-        {core::FieldKind::kRecord, std::vector<std::byte>(sizeof(T)), {}, std::move(name)})};
+  Record<T, N> record(std::string name = {}) {
+    return declare<Record<T, N>, T>(core::FieldKind::kRecord, std::move(name));
   }
 
   // `load` sets the cells of a box in the grid, always to the same values. It is called from the
@@ -240,6 +247,13 @@ class Stencil {
   int threads() const { return core_->threads(); }
 
  private:
+  template <class Handle, class T>
+  Handle declare(core::FieldKind kind, std::string name) {
+    const std::size_t id =
+        core_->add_field({kind, std::vector<std::byte>(sizeof(T)), {}, std::move(name)});
+    return {{id}, {core_->declare_as_array(id, core::declared_element<T>())}};
+  }
+
   template <class Result>
   static std::function<Result(const core::RawSlice&)> untyped(
       const std::function<Result(const Slice<N>&)>& call) {

@@ -22,6 +22,10 @@ struct StencilOptions {
   // One worker of each machine holds its cells, and the others lend it their cores as threads.
   // Without this every worker holds cells, and exchanges with the others as a machine would.
   bool threads = true;
+
+  // The fields of an open stencil are global arrays. For that, each advance begins and ends with a
+  // boundary at which all workers wait, and so do the job's other boundaries. kClosed saves those.
+  Access access = Access::kOpen;
 };
 
 // How far an advance had come.
@@ -114,6 +118,7 @@ class Stencil {
   virtual ~Stencil() = default;
 
   virtual std::size_t add_field(FieldSpec spec) = 0;
+  virtual ArrayId declare_as_array(std::size_t field, Element element) = 0;
   virtual void inherit(std::size_t field, std::string_view saved_as) = 0;
   virtual std::optional<Advanced> advance_of(const Predecessor& old) = 0;
   virtual RawSlice own(StepId step) = 0;

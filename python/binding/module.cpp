@@ -21,17 +21,6 @@ using core::StepId;
 using Cut = std::pair<Corners, std::vector<Indices>>;  // a layout
 using Points = py::array_t<Index, py::array::c_style>;
 
-// Whether the fields of a record type cover all its bytes. Long doubles have padding of their own.
-bool has_no_padding(const py::dtype& dtype) {
-  if (!dtype.has_fields()) return dtype.char_() != 'g' && dtype.char_() != 'G';
-  py::ssize_t covered = 0;
-  for (const py::handle name : dtype.attr("names")) {
-    const py::dtype field = dtype[name];
-    if (has_no_padding(field.attr("base"))) covered += field.itemsize();
-  }
-  return covered == dtype.itemsize();
-}
-
 // NumPy's own texts differ between its releases.
 std::string describe(const py::dtype& dtype) {
   if (const py::object base = dtype.attr("base"); !base.is(dtype))
@@ -46,21 +35,10 @@ std::string describe(const py::dtype& dtype) {
   return text + '}';
 }
 
-core::Element element_of(const py::dtype& dtype) {
-  const auto size = static_cast<std::size_t>(dtype.itemsize());
-  const auto either = [&](core::Type narrow, core::Type wide) {
-    return core::Element{size == 4 ? narrow : size == 8 ? wide : core::Type::kPlain, size};
-  };
-  if (dtype.kind() == 'f') return either(core::Type::kFloat, core::Type::kDouble);
-  if (dtype.kind() == 'i') return either(core::Type::kInt32, core::Type::kInt64);
-  if (dtype.kind() == 'u') return either(core::Type::kUint32, core::Type::kUint64);
-  return {core::Type::kPlain, size, has_no_padding(dtype)};
-}
-
 // Of what `self` is about to declare.
 core::Element element_of(Worker& self, const py::dtype& dtype) {
   core::describe_next_element(self.core(), describe(dtype));
-  return element_of(dtype);
+  return python::element_of(dtype);
 }
 
 Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
@@ -232,7 +210,7 @@ void bind_states(py::class_<Worker>& type) {
   type.def("find_place", [](Worker& self, std::uint64_t step, std::uint32_t state, int operation,
                             const py::array& values, Index first) {
     self.core().find_place(StepId{step}, StateId{state}, static_cast<core::Operation>(operation),
-                           element_of(values.dtype()).type, bytes_of(values), first);
+                           python::element_of(values.dtype()).type, bytes_of(values), first);
   });
   type.def("fetch", [](Worker& self, std::uint64_t step, std::uint32_t state, std::uint32_t array,
                        const Points& points) {

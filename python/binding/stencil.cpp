@@ -25,23 +25,28 @@ void keep_freed_memory() {
 class Stencil {
  public:
   Stencil(Worker& worker, std::string_view name, const Indices& extents, Index reach,
-          double cell_time_ns, std::optional<Index> exchange_every, bool threads)
+          double cell_time_ns, std::optional<Index> exchange_every, bool threads, int access)
       : worker_(worker), form_{extents.size(), reach} {
     const StencilOptions options{std::chrono::duration<double, std::nano>(cell_time_ns),
-                                 exchange_every, threads};
+                                 exchange_every, threads, static_cast<Access>(access)};
     const bool is_a_box = !extents.empty() && extents.size() <= 3;  // or the core refuses it
     const Box<3> grid = is_a_box ? widen({Indices(extents.size()), extents}) : Box<3>{};
     core_ = core::Stencil::declare(worker.core(), name, extents.size(), grid, reach, options);
     keep_freed_memory();
   }
 
-  std::size_t add_field(int kind, const py::array& outside, const Rule& load) {
+  std::size_t add_field(int kind, const py::array& outside, const Rule& load, std::string name) {
     const core::Bytes bytes = bytes_of(outside);
-    core::FieldSpec spec{static_cast<core::FieldKind>(kind), {bytes.begin(), bytes.end()}};
+    core::FieldSpec spec{
+        static_cast<core::FieldKind>(kind), {bytes.begin(), bytes.end()}, {}, std::move(name)};
     if (load) spec.load = with_slice(loaders_.emplace_back(*load), Use::kLoad);
     const std::size_t id = core_->add_field(std::move(spec));
     form_.fields.push_back({static_cast<core::FieldKind>(kind), outside.dtype()});
     return id;
+  }
+
+  std::uint32_t declare_as_array(std::size_t field, const py::dtype& dtype) {
+    return static_cast<std::uint32_t>(core_->declare_as_array(field, element_of(dtype)));
   }
 
   std::shared_ptr<Slice> own(std::uint64_t step) {
@@ -137,9 +142,10 @@ void bind_stencil(py::module_& module) {
       .def("update", &Slice::update);
   py::class_<Stencil, std::unique_ptr<Stencil, py::nodelete>>(module, "Stencil")
       .def(py::init<Worker&, std::string_view, const Indices&, Index, double, std::optional<Index>,
-                    bool>(),
+                    bool, int>(),
            py::keep_alive<1, 2>())
       .def("add_field", &Stencil::add_field)
+      .def("declare_as_array", &Stencil::declare_as_array)
       .def("own", &Stencil::own)
       .def("advance", &Stencil::advance)
       .def("keep", &Stencil::keep)

@@ -35,4 +35,26 @@ inline core::Bytes bytes_of(const py::array& values) {
   return {static_cast<const std::byte*>(values.data()), static_cast<std::size_t>(values.nbytes())};
 }
 
+// Whether the fields of a record type cover all its bytes. Long doubles have padding of their own.
+inline bool has_no_padding(const py::dtype& dtype) {
+  if (!dtype.has_fields()) return dtype.char_() != 'g' && dtype.char_() != 'G';
+  py::ssize_t covered = 0;
+  for (const py::handle name : dtype.attr("names")) {
+    const py::dtype field = dtype[name];
+    if (has_no_padding(field.attr("base"))) covered += field.itemsize();
+  }
+  return covered == dtype.itemsize();
+}
+
+inline core::Element element_of(const py::dtype& dtype) {
+  const auto size = static_cast<std::size_t>(dtype.itemsize());
+  const auto either = [&](core::Type narrow, core::Type wide) {
+    return core::Element{size == 4 ? narrow : size == 8 ? wide : core::Type::kPlain, size};
+  };
+  if (dtype.kind() == 'f') return either(core::Type::kFloat, core::Type::kDouble);
+  if (dtype.kind() == 'i') return either(core::Type::kInt32, core::Type::kInt64);
+  if (dtype.kind() == 'u') return either(core::Type::kUint32, core::Type::kUint64);
+  return {core::Type::kPlain, size, has_no_padding(dtype)};
+}
+
 }  // namespace polder::python

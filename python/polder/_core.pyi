@@ -129,11 +129,13 @@ class Stencil:
         cell_time_ns: float,
         exchange_every: Optional[int],
         threads: bool,
+        access: int,
         /,
     ) -> None: ...
     def add_field(
-        self, kind: int, outside: _Values, load: Optional[Callable[[Slice], object]], /
+        self, kind: int, outside: _Values, load: Optional[Callable[[Slice], object]], name: str, /
     ) -> int: ...
+    def declare_as_array(self, field: int, dtype: np.dtype[Any], /) -> int: ...
     def own(self, step: int, /) -> Slice: ...
     def advance(
         self,

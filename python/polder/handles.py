@@ -93,6 +93,10 @@ class Array(Handle[T]):
         return indices, indices.shape[:1]
 
 
+class HeldArray(Array[T]):
+    """A stencil holds its cells, and gives its views."""
+
+
 class State(Handle[T]):
     """One value that is private to each worker, and survives rollbacks."""
 

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State
-from polder.handles import Corners, Extents, extents_of, is_box, layout_of
+from polder.handles import Corners, Extents, HeldArray, extents_of, is_box, layout_of
 from polder.values import T, unmasked, without_masked_cells
 from polder.loop_guard import LoopGuard
 
@@ -304,6 +304,8 @@ class Step(Scope):
 
     def _view(self, array: Array[T], mode: int, boxes: Changed) -> NDArray[T]:
         _require(array, Array)
+        if isinstance(array, HeldArray):
+            raise TypeError(f"a view of field '{array.name}' comes from its stencil's own()")
         corners = None if boxes is None else _corners_of(array, boxes)
         return self._worker.view(self._id, array.id, array.dtype, mode, corners)
 

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
-from polder.handles import Box, Corners, Element, corners_of, plain_dtype
+from polder.handles import Access, Box, Corners, Element, HeldArray, corners_of, plain_dtype
 from polder.values import T, convert
 from polder.job import Job
 from polder.scope import Step, _require
@@ -20,21 +20,25 @@ _STEPPED, _CONSTANT, _RECORD = range(3)
 
 
 @dataclass(frozen=True)
-class _Cells(Generic[T]):
+class _Cells:
     stencil: Stencil
-    id: int
-    dtype: np.dtype[T]
+    number: int
 
 
-class Field(_Cells[T]):
+@dataclass(frozen=True)
+class Field(_Cells, HeldArray[T]):
     """Takes a new value at every step. It starts as zeros, and is zero beyond the grid."""
 
 
-class Constant(_Cells[T]):
+@dataclass(frozen=True)
+class Constant(_Cells, Generic[T]):
     """Never changes, so it is loaded where it is needed, and is neither sent nor saved."""
 
+    dtype: np.dtype[T]
 
-class Record(_Cells[T]):
+
+@dataclass(frozen=True)
+class Record(_Cells, HeldArray[T]):
     """What the kernel notes about a cell. It starts as zeros, and no field may depend on it."""
 
 
@@ -81,11 +85,11 @@ class Slice:
         """The owned cells, to change in place."""
         return self._raw.update(self._id_of(record, Record))
 
-    def _id_of(self, cells: _Cells[T], kind: Union[type, tuple[type, ...]]) -> int:
+    def _id_of(self, cells: _Cells, kind: Union[type, tuple[type, ...]]) -> int:
         _require(cells, kind)
         if cells.stencil is not self._stencil:
             raise ValueError(f"that handle is not one of stencil '{self._stencil.name}'")
-        return cells.id
+        return cells.number
 
 
 class Stencil:
@@ -106,22 +110,36 @@ class Stencil:
         # Threads share a machine's cells with no exchanges, but take turns at the interpreter lock.
         # Turn them on for a kernel that runs without it. See journal/stencil-in-python.md.
         threads: bool = False,
+        access: Access = Access.OPEN,
     ):
         self.name = name
         self.bounds: Box = tuple(slice(0, extent) for extent in extents)
         self._worker = job._worker
         self._worker.rank()  # refuses a job that has not been entered
         self._core = _core.Stencil(
-            self._worker, name, extents, reach, cell_time_ns, exchange_every, threads
+            self._worker,
+            name,
+            extents,
+            reach,
+            cell_time_ns,
+            exchange_every,
+            threads,
+            Access(access),
         )
 
-    def field(self, dtype: Element[T]) -> Field[T]:
-        plain = plain_dtype(dtype)
-        return Field(self, self._core.add_field(_STEPPED, np.zeros((), plain), None), plain)
+    def field(self, dtype: Element[T], name: str = "") -> Field[T]:
+        return Field(*self._declare(_STEPPED, dtype, name))
 
-    def record(self, dtype: Element[T]) -> Record[T]:
+    def record(self, dtype: Element[T], name: str = "") -> Record[T]:
+        return Record(*self._declare(_RECORD, dtype, name))
+
+    def _declare(
+        self, kind: int, dtype: Element[T], name: str
+    ) -> tuple[str, int, np.dtype[T], Box, Stencil, int]:
         plain = plain_dtype(dtype)
-        return Record(self, self._core.add_field(_RECORD, np.zeros((), plain), None), plain)
+        number = self._core.add_field(kind, np.zeros((), plain), None, name)
+        array = self._core.declare_as_array(number, plain)
+        return name or f"{self.name}_{number}", array, plain, self.bounds, self, number
 
     def constant(
         self,
@@ -136,7 +154,7 @@ class Stencil:
             raw.write(number)[...] = convert(load(raw.box()), plain)
 
         beyond = np.zeros((), plain) if outside is None else convert(outside, plain).reshape(())
-        number = self._core.add_field(_CONSTANT, beyond, fill)
+        number = self._core.add_field(_CONSTANT, beyond, fill, "")
         return Constant(self, number, plain)
 
     def own(self, step: Step) -> Slice:

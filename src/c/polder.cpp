@@ -6,13 +6,15 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "polder/job.hpp"
+#include "c/binding.hpp"
 
 namespace {
 
 namespace core = polder::core;
 using polder::Box;
 using polder::Point;
+using polder::c::element_of;
+using polder::c::narrow;
 
 static_assert(POLDER_DOUBLE == static_cast<int>(core::Type::kDouble));
 static_assert(POLDER_MAX == static_cast<int>(core::Operation::kMax));
@@ -20,17 +22,14 @@ static_assert(POLDER_CLOSED == static_cast<int>(polder::Access::kClosed));
 static_assert(POLDER_UPDATE == static_cast<int>(core::ViewMode::kUpdate));
 
 // Never destroyed: a program that calls exit() early must not seem to have finished.
-polder::Job* job = nullptr;
+polder::Job* started = nullptr;
 
 [[noreturn]] void exit_with(const char* message) {
   std::fprintf(stderr, "polder: %s\n", message);
   std::exit(1);
 }
 
-core::Worker& worker() {
-  if (job == nullptr) exit_with("call polder_start() first");
-  return job->untyped();
-}
+core::Worker& worker() { return polder::c::job().untyped(); }
 
 core::StepId id(polder_step step) { return core::StepId{step.id}; }
 core::ArrayId id(polder_array array) { return core::ArrayId{array.id}; }
@@ -41,16 +40,6 @@ core::ArrayInfo info(polder_array array) { return worker().info(id(array)); }
 
 polder_step step_of(core::Iteration iteration) {
   return {static_cast<std::uint64_t>(iteration.step), iteration.number};
-}
-
-core::Element element_of(polder_element element) {
-  if (element.type == POLDER_PLAIN) {
-    if (element.size == 0) polder_fail("an element needs a type, or a size if it is POLDER_PLAIN");
-    return {core::Type::kPlain, element.size};
-  }
-  const bool narrow =
-      element.type == POLDER_INT32 || element.type == POLDER_UINT32 || element.type == POLDER_FLOAT;
-  return {static_cast<core::Type>(element.type), narrow ? 4U : 8U};
 }
 
 Box<3> widen(std::size_t dimensions, const polder_box& box) {
@@ -67,14 +56,6 @@ polder::Layout<3> widen(std::size_t dimensions, const polder_layout& given) {
     layout.cuts[3 - dimensions + d].assign(given.cuts[d], given.cuts[d] + given.cut_counts[d]);
   }
   return layout;
-}
-
-polder_box narrow(std::size_t dimensions, const Box<3>& wide) {
-  polder_box box{};
-  if (wide.empty()) return box;
-  std::copy_n(wide.begin.at.end() - dimensions, dimensions, box.begin);
-  std::copy_n(wide.end.at.end() - dimensions, dimensions, box.end);
-  return box;
 }
 
 core::Bytes bytes_at(const void* values, std::size_t size) {
@@ -126,9 +107,32 @@ std::vector<polder::Run<std::byte>> take_runs(polder_step step, polder_mailbox m
 
 }  // namespace
 
+polder::Job& polder::c::job() {
+  if (started == nullptr) exit_with("call polder_start() first");
+  return *started;
+}
+
+core::Element polder::c::element_of(polder_element element) {
+  if (element.type == POLDER_PLAIN) {
+    if (element.size == 0) polder_fail("an element needs a type, or a size if it is POLDER_PLAIN");
+    return {core::Type::kPlain, element.size};
+  }
+  const bool narrow =
+      element.type == POLDER_INT32 || element.type == POLDER_UINT32 || element.type == POLDER_FLOAT;
+  return {static_cast<core::Type>(element.type), narrow ? 4U : 8U};
+}
+
+polder_box polder::c::narrow(std::size_t dimensions, const Box<3>& wide) {
+  polder_box box{};
+  if (wide.empty()) return box;
+  std::copy_n(wide.begin.at.end() - dimensions, dimensions, box.begin);
+  std::copy_n(wide.end.at.end() - dimensions, dimensions, box.end);
+  return box;
+}
+
 void polder_start() noexcept {
   try {
-    job = new polder::Job;
+    started = new polder::Job;
   } catch (const std::exception& error) {
     exit_with(error.what());
   }

@@ -86,6 +86,15 @@ std::vector<Box3> difference(std::span<const Box3> from, std::span<const Box3> w
   return out;
 }
 
+Box3 hull(Box3 a, const Box3& b) {
+  if (a.empty() || b.empty()) return a.empty() ? b : a;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    a.begin[axis] = std::min(a.begin[axis], b.begin[axis]);
+    a.end[axis] = std::max(a.end[axis], b.end[axis]);
+  }
+  return a;
+}
+
 Index ordinal_in(const Box3& box, const Point3& point) {
   const Point3 within = minus(point, box.begin);
   return (within[0] * box.extent(1) + within[1]) * box.extent(2) + within[2];

@@ -19,6 +19,9 @@ Box3 shifted(const Box3& box, const Point3& by);
 // An empty box stays empty.
 Box3 grown(const Box3& box, const Point3& before, const Point3& after);
 
+// The least box that covers both.
+Box3 hull(Box3 a, const Box3& b);
+
 // Disjoint boxes that hold the cells of `from` that are in no box of `without`.
 std::vector<Box3> difference(std::span<const Box3> from, std::span<const Box3> without);
 

@@ -15,6 +15,7 @@ enum class SpaceKind : std::uint8_t {
   kInputs,     // the agent's records and copies of the files that the job has read
   kSight,      // what a view showed in a superstep that left its loop
   kPages,      // a stretch of memory, whose pages are numbered by their addresses
+  kField,      // a worker's box of a stencil's field, as it was at the job's last boundary
 };
 
 inline constexpr std::size_t kMaxDeclarations = 0xffff;

@@ -85,7 +85,9 @@ struct Send {
 struct Reveal {
   Round round{};
   Versions versions;
-  POLDER_FIELDS(round, versions)
+  std::uint64_t ticket = 0;  // if it answers a Demand for a field instead
+  Blob cells;
+  POLDER_FIELDS(round, versions, ticket, cells)
 };
 
 // Answered by one Found. A worker has one Read outstanding at a time.
@@ -243,7 +245,9 @@ struct RoomToSave {
 struct Demand {
   Round round{};
   SpaceId space{};
-  POLDER_FIELDS(round, space)
+  std::uint64_t ticket = 0;  // if the space is a field's: any worker may ask, and only for `spans`
+  std::vector<ByteSpan> spans;
+  POLDER_FIELDS(round, space, ticket, spans)
 };
 
 // No resume will take back a value that the worker's state rests on.

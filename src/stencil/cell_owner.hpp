@@ -24,6 +24,7 @@ class CellOwner {
   CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads, Index stride,
             std::span<const core::FieldSpec> fields);
 
+  const Box3& box() const { return itinerary_.own.box; }
   core::RawSlice own();
   void load_constants() { canvas_.load_constants(); }
 
@@ -46,7 +47,6 @@ class CellOwner {
  private:
   friend class LegRunner;
 
-  const Box3& box() const { return itinerary_.own.box; }
   void join(const Teams& teams);
   void hold(const Box3& needed);
 

@@ -14,15 +14,6 @@ inline Box3 overlap(const Box3& a, const Box3& b) {
 }
 
 // The smallest box that covers both.
-inline Box3 hull(Box3 a, const Box3& b) {
-  if (a.empty() || b.empty()) return a.empty() ? b : a;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    a.begin[axis] = std::min(a.begin[axis], b.begin[axis]);
-    a.end[axis] = std::max(a.end[axis], b.end[axis]);
-  }
-  return a;
-}
-
 // Visits each point, in row-major order.
 template <class Visit>
 void for_each_point(const Box3& box, Visit visit) {

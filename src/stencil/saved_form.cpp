@@ -19,7 +19,7 @@ std::string start_of_name(std::string_view stencil, const Grid& grid) {
 }  // namespace
 
 std::string name_of_cells(std::string_view stencil, const Plan& plan) {
-  const auto& [cell_time, exchange_every, threads] = plan.options;
+  const auto& [cell_time, exchange_every, threads, access] = plan.options;
   return fmt::format("{}{} {} {} {}", start_of_name(stencil, plan.grid), plan.grid.reach,
                      cell_time.count(), exchange_every.value_or(0), threads);
 }

@@ -6,6 +6,7 @@
 #include "model/errors.hpp"
 #include "model/operations.hpp"
 #include "os/process/cores.hpp"
+#include "polder/field_holder.hpp"
 #include "stencil/cell_owner.hpp"
 #include "stencil/inheritance.hpp"
 #include "stencil/likeness.hpp"
@@ -80,7 +81,10 @@ std::vector<Prospect> prospects_from(const Course& course, Index superstep, Inde
   return prospects;
 }
 
-class Stencil : public core::Stencil, public core::Keepsake {
+class Stencil : public core::Stencil,
+                public core::Keepsake,
+                public core::FieldHolder,
+                public std::enable_shared_from_this<Stencil> {
  public:
   Stencil(core::Worker& worker, std::string_view name, const Plan& plan,
           std::shared_ptr<Spare> spare)
@@ -111,9 +115,35 @@ class Stencil : public core::Stencil, public core::Keepsake {
     return fields_.size() - 1;
   }
 
+  core::ArrayId declare_as_array(std::size_t field, core::Element element) override {
+    const std::string& name = fields_.at(field).name;
+    return arrays_[field] = worker_.declare_field(
+               {shared_from_this(), field, name.empty() ? fmt::format("{}_{}", name_, field) : name,
+                element, 3 - grid_.first_axis, grid_.bounds, options_.access});
+  }
+
+  Box3 held_box() override {
+    take_inheritance();
+    return owner_ ? owner_->box() : Box3{};
+  }
+
+  core::RawView held_cells(std::size_t field) override {
+    take_inheritance();
+    return owner() ? view_of(owner()->own(), field) : core::RawView{};
+  }
+
+  core::RawView view(core::StepId step, std::size_t field, bool changes) override {
+    const core::RawSlice slice = own(step);
+    if (changes) slice.to_change(field);
+    return view_of(slice, field);
+  }
+
+  bool is_inherited() const override { return is_inherited_; }
+
   void inherit(std::size_t field, std::string_view saved_as) override {
     const std::optional<std::vector<core::SavedState>> states = worker_.saved_states();
     if (!states) return;
+    is_inherited_ = true;
     const core::FieldSpec& heir = fields_.at(field);
     refusing([&] {
       if (!inheritance_) inheritance_.emplace(*states, name_, grid_);
@@ -184,7 +214,10 @@ class Stencil : public core::Stencil, public core::Keepsake {
     site.file = name;
     const Course course = schedule(!is_after_0_3).course(call);
     bool has_new_rules = true;
+    const bool is_open = options_.access == Access::kOpen;
+    worker_.set_advancing(true);
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
+      if (is_open && at.number == 0) worker_.fence_fields(at.step);
       count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, history_, core::bytes_of(history | kHasAdvanced), false);
@@ -198,7 +231,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
                   runs_on(course, at.number, rules) ? course.legs_of(at.number + 1)
                                                     : std::vector<Leg>{}});
       });
+      if (is_open && at.number + 1 == course.supersteps) worker_.fence_fields(at.step);
     });
+    worker_.set_advancing(false);
   }
 
   void keep(core::StepId step) override {
@@ -215,6 +250,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (!worker_.view_keepsake(step)) return;
     if (owner() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
     if (const auto likeness = likeness_.lock()) likeness->copy_all();
+    for (const auto& [field, array] : arrays_) worker_.will_move(array);
     load(bytes_in(spare_->bytes));
   }
 
@@ -251,6 +287,14 @@ class Stencil : public core::Stencil, public core::Keepsake {
  private:
   void refusing(const std::function<void()>& work) try { work(); } catch (const UsageError& error) {
     worker_.fail(error.what());
+  }
+
+  core::RawView view_of(const core::RawSlice& slice, std::size_t field) const {
+    if (slice.box.empty()) return {};
+    const Index size = std::ssize(fields_[field].outside);
+    const core::Addressing& at = slice.addressing;
+    return {slice.now[field] + at.offset(slice.box.begin) * size, slice.box, slice.box,
+            at.plane_stride * size, at.row_stride * size};
   }
 
   // It waits for the first use or save, by when all fields are declared.
@@ -378,12 +422,15 @@ class Stencil : public core::Stencil, public core::Keepsake {
   std::vector<core::FieldSpec> fields_;
   std::vector<std::byte*> nowhere_;  // by field
   std::optional<Inheritance> inheritance_;
+  std::map<std::size_t, core::ArrayId> arrays_;  // by field
+  bool is_inherited_ = false;
   bool is_in_use_ = false;
   std::unique_ptr<CellOwner> owner_;
   core::StepId owned_in_{};
   std::weak_ptr<Likeness> likeness_;  // which the worker holds while that superstep may leave
   std::function<void(std::size_t)> before_change_ = [this](std::size_t field) {
     if (const auto likeness = likeness_.lock()) likeness->copy(field);
+    if (arrays_.contains(field)) worker_.will_change(arrays_.at(field));
   };
   std::optional<Likeness> stand_in_;  // on the way back in
   Packer packer_;
@@ -412,6 +459,8 @@ std::shared_ptr<Stencil> Stencil::declare(Worker& worker, std::string_view name,
   if (options.exchange_every.value_or(1) < 1 || !(options.cell_time.count() > 0)) {
     refuse("exchange_every and cell_time must be positive");
   }
+  if (options.access == Access::kOpenInPod)
+    refuse("its cuts move between pods, so it is either open or closed");
   const auto spare = std::make_shared<stencil::Spare>();
   const stencil::Plan plan{{grid, 3 - dimensions, reach}, options};
   const auto declared = std::make_shared<stencil::Stencil>(worker, name, plan, spare);

@@ -280,15 +280,36 @@ void Worker::discard(StepId step, ArrayId array) {
 }
 
 core::ArrayInfo Worker::info(ArrayId id) {
+  if (is_field(id)) {
+    const Field& field = *checked([&] { return &fields()[id]; });
+    return {.name = field.name,
+            .element = field.element,
+            .dimensions = field.dimensions,
+            .is_field = true};
+  }
   const SharedArray& array = *checked([&] { return &catalog_[id]; });
   return {array.name(), array.element(), array.dimensions(), array.per_pod()};
 }
 
 Box3 Worker::bounds(ArrayId array) {
-  return checked([&] { return catalog_[array].bounds(); });
+  return checked(
+      [&] { return is_field(array) ? fields()[array].bounds : catalog_[array].bounds(); });
+}
+
+// As of the job's last boundary. After this call, the next one leaves no cell without a holder.
+Box3 Worker::tile_of_field(ArrayId id, int rank) {
+  Box3 box;
+  const auto known =
+      journalled({}, source_of_value(ValueKind::kFieldTile, number_of_field(id)), [&] {
+        const Field& field = fields().accessible(id);
+        if (rank == this->rank()) field.grid->holder->held_cells(field.number);
+        return core::bytes_of(box = field.grid->owners.box_of(to_rank(rank)));
+      });
+  return known ? load_unaligned<Box3>(known->data()) : box;
 }
 
 Box3 Worker::tile(ArrayId array, int rank) {
+  if (is_field(array)) return tile_of_field(array, rank);
   return checked([&] {
     SharedArray& found = catalog_[array];
     return rank == this->rank() ? found.tile().format().tile : found.tile_of(to_rank(rank));
@@ -379,6 +400,46 @@ std::vector<core::Packet> Worker::end_swap(StepId step) {
   return boundaries_.end_swap();
 }
 
+ArrayId Worker::declare_field(const core::HeldField& field) {
+  return running([&] { return fields().add(field); });
+}
+
+void Worker::will_move(ArrayId field) {
+  if (fields()[field].grid != nullptr && fields().are_open() && boundaries_.split(kJobLevel)) {
+    fail(
+        "revert() of an open stencil cannot come between the job's arrive() and wait(). Move it "
+        "before");
+  }
+  will_change(field);
+}
+
+void Worker::fence_fields(StepId step) {
+  if (fields().are_open()) effect(step, [&](LoopFrame& frame) { supersteps_.fence(frame); });
+}
+
+void Worker::read_field(StepId step, ArrayId field, std::span<std::byte> out,
+                        const core::Observation& read) {
+  if (out.empty()) return;
+  const auto observe = [&] {
+    if (boundaries_.split(kJobLevel)) {
+      throw UsageError(
+          fmt::format("field '{}' was read between the job's arrive() and wait(). Move the read "
+                      "before or after",
+                      fields()[field].name));
+    }
+    supersteps_.footprint().end_before_observing();
+    const Bytes values = observer_.observe(boundaries_.position(), read);
+    if (values.size() == out.size()) return values;
+    throw UsageError(
+        fmt::format("the program is not deterministic: a replay reads other cells of field '{}'",
+                    fields()[field].name));
+  };
+  copy_unless_same(
+      journalled(step, source_of_value(ValueKind::kField, number_of_field(field), out.size()),
+                 observe),
+      out);
+}
+
 void Worker::finish() {
   if (status_ == Status::kFinished) return;
   running([&] {
@@ -413,6 +474,14 @@ std::byte* Worker::open_view(SharedArray& array, core::ViewMode mode, std::span<
 
 core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
                            std::span<const Box3> boxes) {
+  if (is_field(id) && (mode == core::ViewMode::kRead || mode == core::ViewMode::kUpdate)) {
+    const Field& field = *running([&] { return &fields().accessible(id); });
+    core::RawView view =
+        field.grid->holder->view(step, field.number, mode == core::ViewMode::kUpdate);
+    view.clock = &boundaries_.view_clock();
+    view.taken_at = *view.clock;
+    return view;
+  }
   begin_view(step);
   boundaries_.open_view();
   std::byte* const buffer = checked([&] { return open_view(catalog_[id], mode, boxes); });
@@ -457,18 +526,24 @@ void Worker::run_once(const std::function<void()>& work) {
 }
 
 void Worker::refuse_view(ArrayId id, const core::RawView& view, Point3 point) {
-  const SharedArray& array = catalog_[id];
+  const core::ArrayInfo array = info(id);
   if (*view.clock != view.taken_at) {
     fail(fmt::format("a view of array '{}' was used after its superstep's boundary. Take it again",
-                     array.name()));
+                     array.name));
   }
   fail(fmt::format("index {} is out of range for this view of array '{}', which reaches {}",
-                   describe(point, array.dimensions()), array.name(),
-                   describe(view.reach, array.dimensions())));
+                   describe(point, array.dimensions), array.name,
+                   describe(view.reach, array.dimensions)));
 }
 
 void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
                     std::span<std::byte> out) {
+  if (is_field(array)) {
+    const auto cells =
+        running([&] { return fields().accessible(array).checked(points, out.size()); });
+    return read_field(step, array, out,
+                      [&] { return boundaries_.field_reads().gather(array, cells); });
+  }
   const auto read = [&] {
     reader_.gather(catalog_[array], points, out);
     return out;
@@ -478,6 +553,11 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
 }
 
 void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
+  if (is_field(array)) {
+    running([&] { fields().accessible(array).check(box, out.size()); });
+    return read_field(step, array, out,
+                      [&] { return boundaries_.field_reads().read_box(array, box); });
+  }
   const auto read = [this, array, box](std::span<std::byte> room) {
     reader_.read_box(catalog_[array], box, room);
     return room;
@@ -493,6 +573,12 @@ void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std
 void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,
                      Bytes values) {
   effect(step, [&](LoopFrame&) {
+    if (is_field(array)) {
+      boundaries_.field_writes().scatter(array, operation, points, values);
+      const Field& field = fields()[array];
+      return supersteps_.footprint().note_writes(field.name, field.element, std::as_bytes(points),
+                                                 values);
+    }
     boundaries_.outbox().scatter(catalog_[array], operation, points, values, agent_.allocator());
     supersteps_.footprint().note_writes(catalog_[array], std::as_bytes(points), values);
   });
@@ -501,6 +587,12 @@ void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<
 void Worker::write_box(StepId step, ArrayId array, Operation operation, const Box3& box,
                        Bytes values) {
   effect(step, [&](LoopFrame&) {
+    if (is_field(array)) {
+      boundaries_.field_writes().write_box(array, operation, box, values);
+      const Field& field = fields()[array];
+      return supersteps_.footprint().note_writes(field.name, field.element, core::bytes_of(box),
+                                                 values);
+    }
     boundaries_.outbox().write_box(catalog_[array], operation, box, values, agent_.allocator());
     supersteps_.footprint().note_writes(catalog_[array], core::bytes_of(box), values);
   });

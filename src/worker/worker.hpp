@@ -66,6 +66,11 @@ class Worker : public core::Worker {
   void begin_swap(core::StepId step, std::span<const core::Packet> packets,
                   std::span<const int> sources) override;
   std::vector<core::Packet> end_swap(core::StepId step) override;
+  core::ArrayId declare_field(const core::HeldField& field) override;
+  void will_change(core::ArrayId field) override { fields().keep_before_change(field); }
+  void will_move(core::ArrayId field) override;
+  void set_advancing(bool is_advancing) override { fields().set_advancing(is_advancing); }
+  void fence_fields(core::StepId step) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;
 
@@ -137,6 +142,10 @@ class Worker : public core::Worker {
   void arrive(core::StepId step, const Excerpt& excerpt);
   void settle(core::StateId writes, core::Settling when);
   core::Iteration settle_before(core::Iteration next);
+  Fields& fields() { return boundaries_.fields(); }
+  Box3 tile_of_field(core::ArrayId field, int rank);
+  void read_field(core::StepId step, core::ArrayId field, std::span<std::byte> out,
+                  const core::Observation& read);
   void begin_view(core::StepId step);
   std::byte* open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes);
   Level to_level(int level) const;

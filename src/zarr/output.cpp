@@ -64,7 +64,9 @@ Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path&
   if (info.per_pod) folder_ += fmt::format("_pod{}", group_.index());
   written_ = job.state<Index>(fmt::format("writes of '{}'", info.name));
   framed_ = dimensions_.size() > info.dimensions;
-  frame_chunk_ = chunk_for(tiles_of(*worker_, array, group_), info.element.size);
+  frame_chunk_ = chunk_for(
+      info.is_field ? std::vector{worker_->bounds(array)} : tiles_of(*worker_, array, group_),
+      info.element.size);
   worker_->will_write(folder_, written_.id);
   series().settle(group_);
 }

@@ -301,7 +301,7 @@ class ManyLegs : public SameBits {};
 // Teams run ahead as their threads happen to, also past saves. A replay never does.
 TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
   Blots blots = draw_blots(false);
-  blots.grid = stencil::hull(blots.grid, {{}, {1, 200, 200}});
+  blots.grid = hull(blots.grid, {{}, {1, 200, 200}});
   blots.advances = {draw(30, 50)};
   Hub hub(GetParam() % 4 == 0 ? "7x5" : "2x2");
   const auto cell_time = std::chrono::nanoseconds(draw(50, 200) * 1'000'000) *

@@ -7,12 +7,19 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
+#include "model/spaces.hpp"
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder::testing {
 namespace {
 
 struct Killed {};
+
+constexpr std::uint64_t kTicketsOfRank = 1000;
+
+bool is_of_field(const from_worker::Read& read) {
+  return kind_of(read.lookups.at(0).space) == SpaceKind::kField;
+}
 
 class HeapPort : public Port {
  public:
@@ -179,12 +186,21 @@ void Hub::take(Rank rank, FromWorker message) {
   } else if (const auto* read = std::get_if<from_worker::Read>(&message)) {
     ++worker.reads;
     worker.reading = *read;
-    for (const Lookup& lookup : read->lookups) {
+    for (std::uint64_t ticket = kTicketsOfRank * (index(rank) + 1);
+         const Lookup& lookup : read->lookups) {
+      if (is_of_field(*read)) {
+        workers[index(lookup.owner)].inbox.push_back(
+            to_worker::Demand{lookup.round, lookup.space, ticket++, lookup.spans});
+        continue;
+      }
       if (find(lookup) != nullptr) continue;
       workers[index(lookup.owner)].inbox.push_back(to_worker::Demand{lookup.round, lookup.space});
     }
     answer_readers();
   } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
+    if (reveal->ticket != 0)
+      workers[reveal->ticket / kTicketsOfRank - 1].cells[reveal->ticket % kTicketsOfRank] =
+          reveal->cells;
     worker.revealed[reveal->round].merge(reveal->versions);
     answer_readers();
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
@@ -263,6 +279,13 @@ Version Hub::saved(const Lookup& lookup) const {
 void Hub::answer_readers() {
   const auto is_there = [&](const Lookup& lookup) { return find(lookup) != nullptr; };
   for (Worker& worker : workers) {
+    if (worker.reading && is_of_field(*worker.reading)) {
+      if (worker.cells.size() < worker.reading->lookups.size()) continue;
+      to_worker::Found found;
+      for (auto& [lookup, cells] : std::exchange(worker.cells, {})) found.add(std::move(cells));
+      worker.inbox.push_back(std::move(found));
+      worker.reading.reset();
+    }
     if (!worker.reading || !std::ranges::all_of(worker.reading->lookups, is_there)) continue;
     worker.inbox.push_back(answer(*std::exchange(worker.reading, std::nullopt)));
   }

@@ -31,6 +31,7 @@ class Hub {
     std::map<std::pair<Level, Round>, to_worker::Deliver> delivered;
     std::map<Round, Versions> revealed;
     std::optional<from_worker::Read> reading;
+    std::map<std::size_t, Blob> cells;  // of fields, by the lookup of that read
     std::vector<from_worker::Saved> saves;
     std::vector<from_worker::Observed> observed;
     std::vector<std::string> hints;

@@ -31,7 +31,9 @@ polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem&
 Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                bool has_peaks)
     : stencil_(job, "flood", {problem.rows, problem.columns}, 1,
-               {.cell_time = kCellTime, .exchange_every = exchange_every}),
+               {.cell_time = kCellTime,
+                .exchange_every = exchange_every,
+                .access = polder::Access::kClosed}),
       water_{stencil_.field<float>("depth"), stencil_.field<float>("east"),
              stencil_.field<float>("south"), stencil_.field<float>("east velocity"),
              stencil_.field<float>("south velocity")},

@@ -10,6 +10,8 @@ namespace {
 // Its asker is then told that there is no answer yet. A query that still matters comes again.
 constexpr Duration kDemandLapses = 1s;
 
+bool is_of_field(const Lookup& lookup) { return kind_of(lookup.space) == SpaceKind::kField; }
+
 }  // namespace
 
 void ReadServer::receive(const Contact& asker, Query query) {
@@ -17,7 +19,9 @@ void ReadServer::receive(const Contact& asker, Query query) {
     return other.asker.id == asker.id && other.query.ticket == query.ticket;
   };
   if (std::ranges::any_of(demanding_, is_same)) return;
-  if (demand(query)) return demanding_.push_back({asker, std::move(query), context_.now});
+  const std::uint64_t ticket = std::exchange(next_ticket_, next_ticket_ + query.lookups.size());
+  if (demand(query, ticket))
+    return demanding_.push_back({asker, std::move(query), context_.now, ticket});
   if (std::ranges::none_of(waiting_, is_same)) waiting_.push_back({asker, std::move(query)});
   answer_some();
 }
@@ -36,9 +40,24 @@ bool ReadServer::awaits_owner(const Lookup& lookup) const {
   return !window || window->await(lookup.round);
 }
 
-bool ReadServer::demand(const Query& query) {
+bool ReadServer::awaits_owners(const Waiting& one) const {
+  const std::vector<Lookup>& lookups = one.query.lookups;
+  return std::ranges::count_if(lookups, is_of_field) > std::ssize(one.cells) ||
+         std::ranges::any_of(lookups, [&](const Lookup& lookup) {
+           return !is_of_field(lookup) && awaits_owner(lookup);
+         });
+}
+
+bool ReadServer::demand(const Query& query, std::uint64_t first_ticket) {
   bool waits = false;
   for (const Lookup& lookup : query.lookups) {
+    if (const std::uint64_t ticket = first_ticket++; is_of_field(lookup)) {
+      if (!is_running_(lookup.owner)) return false;
+      context_.emit(effect::TellWorker{
+          lookup.owner, to_worker::Demand{lookup.round, lookup.space, ticket, lookup.spans}});
+      waits = true;
+      continue;
+    }
     // Taken first, since an owner that opens one in between will not know of this query.
     const bool has_window = window_of(lookup).has_value();
     if (!awaits_owner(lookup)) continue;
@@ -61,10 +80,13 @@ bool ReadServer::awaits(Rank owner, Round round) const {
 
 void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
   last_demands_.erase(owner);
+  for (Waiting& one : demanding_) {
+    const std::uint64_t lookup = reveal.ticket - one.first_ticket;
+    if (lookup < one.query.lookups.size()) one.cells[lookup] = reveal.cells;
+  }
   publication_store_.add(owner, std::move(reveal));
-  const auto ready = std::ranges::stable_partition(demanding_, [&](const Waiting& one) {
-    return std::ranges::any_of(one.query.lookups, std::bind_front(&ReadServer::awaits_owner, this));
-  });
+  const auto ready = std::ranges::stable_partition(
+      demanding_, [&](const Waiting& one) { return awaits_owners(one); });
   std::ranges::move(ready, std::back_inserter(waiting_));
   demanding_.erase(ready.begin(), ready.end());
   answer_some();
@@ -92,10 +114,15 @@ bool ReadServer::look_up(const Lookup& lookup, Answers& answers) const {
   return false;
 }
 
-Answer ReadServer::answer(const Query& query) const {
+Answer ReadServer::answer(const Waiting& one) const {
+  const Query& query = one.query;
   Answers answers;
-  for (const Lookup& lookup : query.lookups) {
-    if (!look_up(lookup, answers)) return {query.ticket, std::nullopt};
+  for (std::size_t lookup = 0; lookup < query.lookups.size(); ++lookup) {
+    if (one.cells.contains(lookup)) {
+      answers.add(one.cells.at(lookup));
+    } else if (is_of_field(query.lookups[lookup]) || !look_up(query.lookups[lookup], answers)) {
+      return {query.ticket, std::nullopt};
+    }
   }
   return {query.ticket, std::move(answers)};
 }
@@ -113,13 +140,13 @@ void ReadServer::work() {
 
 void ReadServer::answer_some() {
   for (; !waiting_.empty() && answered_.fits(kLargestRead); waiting_.pop_front()) {
-    const auto& [asker, query, came] = waiting_.front();
-    const ReadSize size = size_of(query.lookups);
+    const Waiting& one = waiting_.front();
+    const ReadSize size = size_of(one.query.lookups);
     answered_.bytes += size.bytes;
     answered_.spans += size.spans;
-    Answer reply = answer(query);
+    Answer reply = answer(one);
     const Lane lane = reply.answers ? lane_for(size.bytes) : Lane::kStep;
-    context_.post.send(asker, std::move(reply), lane);
+    context_.post.send(one.asker, std::move(reply), lane);
   }
 }
 

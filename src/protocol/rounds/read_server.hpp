@@ -1,6 +1,7 @@
 // Answers other workers' reads from the publication store, or from windows. An answer is copied
 // while the machine is silent, so each turn makes only so many, and the rest wait. So does a read
-// within the pod, until its owners have revealed or shown what it asks for.
+// within the pod, until its owners have revealed or shown what it asks for. A read of a stencil's
+// field waits until each holder has sent the very cells.
 #pragma once
 
 #include <deque>
@@ -30,13 +31,16 @@ class ReadServer {
     Contact asker;
     Query query;
     Time came;
+    std::uint64_t first_ticket = 0;     // each lookup has one
+    std::map<std::size_t, Blob> cells;  // of fields, by lookup
   };
 
   std::optional<Window> window_of(const Lookup& lookup) const;
   bool awaits_owner(const Lookup& lookup) const;
-  bool demand(const Query& query);
+  bool awaits_owners(const Waiting& one) const;
+  bool demand(const Query& query, std::uint64_t first_ticket);
   bool look_up(const Lookup& lookup, Answers& answers) const;  // false if it is not here
-  Answer answer(const Query& query) const;
+  Answer answer(const Waiting& one) const;
   void answer_some();
 
   Context& context_;
@@ -47,6 +51,7 @@ class ReadServer {
   std::map<Rank, std::pair<Round, Time>> last_demands_;
   ReadSize answered_;  // in this turn
   Time turn_;
+  std::uint64_t next_ticket_ = 1;
 };
 
 }  // namespace polder

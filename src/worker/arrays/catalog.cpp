@@ -49,7 +49,12 @@ SpaceId mailbox_space(std::size_t number) {
 
 }  // namespace
 
-SharedArray& Catalog::operator[](core::ArrayId id) { return find_declared(arrays_, id); }
+SharedArray& Catalog::operator[](core::ArrayId id) {
+  if (index(id) <= kMaxDeclarations) return find_declared(arrays_, id);
+  throw UsageError(
+      "a stencil's field has no fixed tiles, so this call cannot take it. Use get, gather, put, "
+      "add, min, max or the stencil's own()");
+}
 PrivateBytes& Catalog::operator[](core::StateId id) { return find_declared(states_, id); }
 PrivateBytes& Catalog::operator[](core::MailboxId id) { return find_declared(mailboxes_, id); }
 

@@ -38,9 +38,9 @@ void AgentConnection::receive_one() {
     found_ = std::move(*found);
   } else if (std::holds_alternative<to_worker::CausesSynced>(message)) {
     awaits_causes_ = false;
-  } else if (const auto* demand = std::get_if<to_worker::Demand>(&message)) {
+  } else if (auto* demand = std::get_if<to_worker::Demand>(&message)) {
     ++orders_received_;
-    on_demand(*demand);
+    demand->ticket == 0 ? on_demand(*demand) : on_field_demand(std::move(*demand));
   } else if (const auto* room = std::get_if<to_worker::RoomToSave>(&message)) {
     on_disks_ = room->on_disks;
     room_to_save_ = true;

@@ -95,7 +95,8 @@ std::size_t Journal::bytes_read() const {
   std::size_t bytes = 0;
   for (std::size_t at = 0; at < entries_.size(); at = entry_at(entries_, at).end) {
     const Entry entry = entry_at(entries_, at);
-    if (kind_of(entry.source) == ValueKind::kArray) bytes += entry.value.size();
+    const ValueKind kind = kind_of(entry.source);
+    if (kind == ValueKind::kArray || kind == ValueKind::kField) bytes += entry.value.size();
   }
   return bytes;
 }

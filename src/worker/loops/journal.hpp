@@ -18,7 +18,9 @@ enum class ValueKind : std::uint8_t {
   kArray,
   kState = 2,
   kOldMessages,
-  kMailbox = 8,
+  kFieldTile = 6,
+  kField,
+  kMailbox,
   kVariables,
   kSight,
   kWait,  // no value: the superstep has taken a view, and now passes a boundary

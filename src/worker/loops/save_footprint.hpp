@@ -24,6 +24,10 @@ class SaveFootprint {
   void note_writes(const SharedArray& array, Bytes where, Bytes values) {
     if (is_open_) note("array", array.name(), array.element(), {where, values});
   }
+  void note_writes(const std::string& field, const core::Element& element, Bytes where,
+                   Bytes values) {
+    if (is_open_) note("field", field, element, {where, values});
+  }
   void note_messages(const PrivateBytes& mailbox, int rank, Bytes values) {
     if (is_open_)
       note("mailbox", mailbox.name(), mailbox.element(), {core::bytes_of(rank), values});

@@ -42,6 +42,7 @@ Supersteps::Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& bou
   binding_space_.take_from(saved_state_);
   saved_control_ = decode<Control>(load_string(control_chain_));
   old_exits_.read(saved_state_, saved_control_.frames, saved_control_.boundaries.position);
+  if (old_exits_.is_of_earlier_release()) boundaries.fields().shut();
   loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
 }
 
@@ -234,6 +235,12 @@ void Supersteps::wait(LoopFrame& frame) {
   frame.requests.clear();
   frame.phase = Phase::kPassed;
   if (!frame.relayouts.empty()) relayout(frame, doing);
+}
+
+void Supersteps::fence(const LoopFrame& frame) {
+  footprint_.end_before_boundary();
+  claim_ = "at one end of the advance at " + frame.site;
+  boundaries_.pass(kJobLevel, sign_claim(), {});
 }
 
 void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {

@@ -27,6 +27,7 @@ class Supersteps {
   void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
+  void fence(const LoopFrame& frame);      // one more boundary of the job
   void skip_wait(const LoopFrame& frame);  // on the way back in
   bool has_refused_child() const { return file_guard_ && file_guard_->has_refused_child(); }
   StandIns& stand_ins() { return stand_ins_; }

@@ -54,6 +54,8 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
                         const Requests& requests, const Excerpt& excerpt, Views views) {
   const bool in_pod = level == agent_.shape().pod_level();
   const bool keeps_views = in_pod || views == Views::kStayOpen;
+  if (serves_fields(level))
+    fields_.hold_all();  // or a first use before wait() would go unannounced
   splits_pod_ = keeps_views;
   has_split_pod_ |= in_pod;
   keeps_views ? show_open_views() : commit_views();
@@ -192,6 +194,10 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   Batch batch = control_.outbox.take(level);
   contribute(requests, 0, agent_.rank(), collectives);
   fetches_.ask(requests, batch.records);
+  if (serves_fields(level) && !last) {
+    fields_.announce(collectives);
+    field_writes_.announce(collectives);
+  }
   auto& changed = control_.changed[index(level)];
   const auto carries = [&](const Route& route) {
     if (last) return false;  // nobody reads after it
@@ -214,23 +220,49 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
-      if (state == kSomeMemberSplits || requests.contains(state)) continue;
+      if (state == kSomeMemberSplits || index(state) > kMaxDeclarations || requests.contains(state))
+        continue;
       write_result(*total, state, catalog_[state].edit());
     }
     take_results(requests, 0, agent_.rank(), total->collectives, catalog_);
   }
   show_writes(level, doing, total, was_split ? &frozen : nullptr);
   if (!requests.empty()) finish_requests(level, doing, requests, was_split ? &frozen : nullptr);
+  if (serves_fields(level))
+    finish_fields(doing, total.value().collectives, was_split ? &frozen : nullptr);
+}
+
+Collectives Boundaries::further_round(Level level, const std::string& doing, Collectives own,
+                                      std::map<Rank, OutgoingBytes> records, FrozenTiles* frozen) {
+  send(level, doing, {.collectives = std::move(own)}, {no_route, std::move(records), frozen},
+       false);
+  return receive(level, doing).value().collectives;
+}
+
+void Boundaries::finish_fields(const std::string& doing, const Collectives& total,
+                               FrozenTiles* frozen) {
+  fields_.take_announcements(total);
+  if (FieldWrites::are_announced(total)) {
+    if (!fields_.have_all_owners()) {
+      Collectives boxes;
+      fields_.hold_all();
+      fields_.announce(boxes);
+      fields_.take_announcements(further_round(kJobLevel, doing, std::move(boxes), {}, frozen));
+    }
+    further_round(kJobLevel, doing, {}, field_writes_.take_records(agent_.allocator()), frozen);
+  }
+  fields_.pass_boundary(position()[kJobLevel].passed);
+  field_reads_.answer_waiting();
 }
 
 void Boundaries::finish_requests(Level level, const std::string& doing, const Requests& requests,
                                  FrozenTiles* frozen) {
   for (std::size_t round = 1; round < rounds_for(requests); ++round) {
-    Tally tally;
-    contribute(requests, round, agent_.rank(), tally.collectives);
-    send(level, doing, std::move(tally), {no_route, fetches_.answer(), frozen}, false);
-    const std::optional<Tally> total = receive(level, doing);
-    take_results(requests, round, agent_.rank(), total.value().collectives, catalog_);
+    Collectives own;
+    contribute(requests, round, agent_.rank(), own);
+    const Collectives total =
+        further_round(level, doing, std::move(own), fetches_.answer(), frozen);
+    take_results(requests, round, agent_.rank(), total, catalog_);
     fetches_.finish();
   }
 }
@@ -269,7 +301,7 @@ bool Boundaries::publishes_with_rounds(Level level) const {
 
 bool Boundaries::may_close(Level level) const {
   const Traffic& traffic = catalog_.traffic(level);
-  return (traffic.declared || swapping_) && !traffic.undeclared;
+  return (traffic.declared || swapping_) && !traffic.undeclared && !serves_fields(level);
 }
 
 void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo cargo,
@@ -320,8 +352,8 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, written_,
-         lands_early_ ? &early_writes_ : nullptr);
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, field_writes_,
+         written_, lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);
@@ -339,6 +371,8 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
 }
 
 const Boundaries::Control& Boundaries::save(Snapshot& state) {
+  fields_.save(state, agent_.allocator());
+  field_writes_.save(state, agent_.allocator());
   for (const Level level : agent_.shape().levels()) {
     if (!split(level)) continue;
     InFlight& in_flight = in_flight_[index(level)];
@@ -377,6 +411,9 @@ void Boundaries::restore(Control control, Snapshot& state) {
                                    catalog_[id].element().type);
     }
   }
+  fields_.restore(state);
+  field_writes_.restore(state);
+  field_reads_.answer_waiting();
   // If the pod's boundary was split, the agent has that round from the save, and keeps it.
   publisher_.offer(position().levels.back().passed);
 }

@@ -3,6 +3,8 @@
 
 #include "worker/arrays/publisher.hpp"
 #include "worker/collectives/fetches.hpp"
+#include "worker/fields/field_reads.hpp"
+#include "worker/fields/field_writes.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
@@ -49,6 +51,9 @@ class Boundaries {
   }
   bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
   Publisher& publisher() { return publisher_; }
+  Fields& fields() { return fields_; }
+  FieldReads& field_reads() { return field_reads_; }
+  FieldWrites& field_writes() { return field_writes_; }
   Outbox& outbox() { return control_.outbox; }
   SavePoint count_superstep(Level level);
 
@@ -87,6 +92,12 @@ class Boundaries {
                    FrozenTiles* frozen);
   void finish_requests(Level level, const std::string& doing, const Requests& requests,
                        FrozenTiles* frozen);
+  bool serves_fields(Level level) const {
+    return level == kJobLevel && fields_.are_open() && !swapping_;
+  }
+  void finish_fields(const std::string& doing, const Collectives& total, FrozenTiles* frozen);
+  Collectives further_round(Level level, const std::string& doing, Collectives own,
+                            std::map<Rank, OutgoingBytes> records, FrozenTiles* frozen);
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
@@ -104,6 +115,9 @@ class Boundaries {
   ParcelPacker packer_{catalog_, agent_.allocator()};
   RoundCarrier carrier_{agent_};
   Fetches fetches_{catalog_, agent_.allocator()};
+  Fields fields_{agent_.rank()};
+  FieldReads field_reads_{agent_, fields_};
+  FieldWrites field_writes_{fields_};
   Control control_;
   std::vector<InFlight> in_flight_;
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown

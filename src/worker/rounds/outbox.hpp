@@ -16,14 +16,15 @@ enum class RecordKind : std::uint8_t {
   kMessages,
   kCells,     // each is a CellOffset and one value
   kQuestion,  // of a fetch: offsets in the tile
-  kAnswer     // the values there
+  kAnswer,    // the values there
+  kField      // a span of a stencil's field
 };
 
 // Comes before the values of each record, in an outbox and in a parcel.
 struct WriteHeader {
   std::uint64_t offset = 0;  // of a span, in the owner's tile
   std::uint32_t size = 0;    // of the values, in bytes
-  std::uint16_t target = 0;  // an array, a mailbox, or the list of a fetch
+  std::uint16_t target = 0;  // an array, a field, a mailbox, or the list of a fetch
   Operation operation{};
   RecordKind kind{};
 };

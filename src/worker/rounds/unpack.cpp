@@ -7,9 +7,14 @@ namespace {
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, Fetches& fetches, IdSet<core::ArrayId>& written,
-           EarlyWrites* early)
-      : catalog_(catalog), frozen_(frozen), fetches_(fetches), written_(written), early_(early) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, Fetches& fetches, FieldWrites& field_writes,
+           IdSet<core::ArrayId>& written, EarlyWrites* early)
+      : catalog_(catalog),
+        frozen_(frozen),
+        fetches_(fetches),
+        field_writes_(field_writes),
+        written_(written),
+        early_(early) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
@@ -64,6 +69,7 @@ class Unpacker {
   void record(Rank sender, BlobReader& reader) {
     const auto header = reader.read<WriteHeader>();
     if (header.kind == RecordKind::kMessages) return deliver(sender, header, reader);
+    if (header.kind == RecordKind::kField) return field_writes_.land(header, reader);
     if (header.kind == RecordKind::kQuestion) return fetches_.take_question(sender, header, reader);
     if (header.kind == RecordKind::kAnswer) return fetches_.take_answer(sender, header, reader);
     SharedArray& array = catalog_[core::ArrayId{header.target}];
@@ -127,6 +133,7 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   Fetches& fetches_;
+  FieldWrites& field_writes_;
   IdSet<core::ArrayId>& written_;
   EarlyWrites* early_;
   std::map<std::uint16_t, std::size_t> run_starts_;  // of the current sender, by mailbox
@@ -135,9 +142,9 @@ class Unpacker {
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, Fetches& fetches, IdSet<core::ArrayId>& written,
-            EarlyWrites* early) {
-  Unpacker unpacker(catalog, frozen, fetches, written, early);
+            FrozenTiles& frozen, Fetches& fetches, FieldWrites& field_writes,
+            IdSet<core::ArrayId>& written, EarlyWrites* early) {
+  Unpacker unpacker(catalog, frozen, fetches, field_writes, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)

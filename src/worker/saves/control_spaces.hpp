@@ -6,7 +6,15 @@
 namespace polder::worker {
 
 // A save may lack any but the first.
-enum class ControlSpace : std::uint8_t { kMain, kExitsMark, kBinding, kFootprint, kRequests };
+enum class ControlSpace : std::uint8_t {
+  kMain,
+  kExitsMark,
+  kBinding,
+  kFootprint,
+  kRequests,
+  kFields,
+  kFieldWrites
+};
 
 using polder::space_id;
 inline SpaceId space_id(ControlSpace space) { return space_id(SpaceKind::kControl, index(space)); }

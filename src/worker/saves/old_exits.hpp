@@ -12,6 +12,7 @@ class OldExits {
  public:
   // Of the save that the worker starts from.
   void read(const Snapshot& state, std::span<const LoopFrame> frames, const Position& position);
+  bool is_of_earlier_release() const { return release_ != Release::kWhole; }
   void mark_as_whole(Snapshot& state, Allocator& allocator);  // a new save
 
   // For each loop on the way back in, right after `loops` has opened it. Throws UsageError.

@@ -1,0 +1,29 @@
+// What makes a stencil's fields global arrays. Part of the untyped core (polder/core.hpp).
+#pragma once
+
+#include "polder/core.hpp"
+
+namespace polder::core {
+
+// Holds one box of a grid on each worker, in memory of its own. The boxes tile the grid.
+class FieldHolder {
+ public:
+  virtual ~FieldHolder() = default;
+
+  virtual Box<3> held_box() = 0;                      // empty until its first use
+  virtual RawView held_cells(std::size_t field) = 0;  // a use. It calls no code of the program
+  virtual RawView view(StepId step, std::size_t field, bool changes) = 0;  // as the program's own
+  virtual bool is_inherited() const = 0;
+};
+
+struct HeldField {
+  std::shared_ptr<FieldHolder> holder;
+  std::size_t number = 0;  // in the holder
+  std::string name;
+  Element element;
+  std::size_t dimensions = 0;
+  Box<3> bounds;
+  Access access = Access::kOpen;
+};
+
+}  // namespace polder::core

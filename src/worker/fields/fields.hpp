@@ -1,0 +1,88 @@
+// The fields of stencils, as global arrays: who holds their cells, and what those held at the job's
+// last boundary outside an advance. See journal/fields-as-arrays.md.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "model/collectives.hpp"
+#include "model/snapshot.hpp"
+#include "polder/field_holder.hpp"
+#include "worker/fields/box_owners.hpp"
+
+namespace polder::worker {
+
+inline constexpr std::size_t kFirstFieldId = 0x10000;  // beyond all arrays
+inline bool is_field(core::ArrayId id) { return index(id) >= kFirstFieldId; }
+inline std::size_t number_of_field(core::ArrayId id) { return index(id) - kFirstFieldId; }
+inline core::ArrayId id_of_field(std::size_t number) {
+  return static_cast<core::ArrayId>(kFirstFieldId + number);
+}
+
+// Reads and writes name bytes of a holder's box as if its rows had no gaps. This visits them.
+void for_each_run(const core::RawView& cells, std::size_t element_size, ByteSpan span,
+                  const std::function<void(std::span<std::byte>)>& visit);
+
+struct FieldGrid {
+  // Outlives the program's stencil until the next boundary, since others may still read it.
+  std::shared_ptr<core::FieldHolder> holder;
+  Box3 bounds;
+  BoxOwners owners;
+  bool has_passed_boundary = false;
+
+  bool is_live() const { return holder.use_count() > 1; }
+};
+
+struct Field {
+  FieldGrid* grid = nullptr;  // none if the stencil is closed
+  std::size_t number = 0;     // in the holder
+  std::string name;
+  core::Element element;
+  std::size_t dimensions = 0;
+  Box3 bounds;
+  std::string before_change;  // this worker's box at the boundary, if it has changed since
+
+  // These throw UsageError unless the cells are in bounds, and have that many bytes.
+  std::vector<Point3> checked(std::span<const Index> indices, std::size_t bytes) const;
+  void check(const Box3& box, std::size_t bytes) const;
+
+  core::RawView shown_cells(Rank self);  // as they were at the boundary
+};
+
+class Fields {
+ public:
+  explicit Fields(Rank self) : self_(self) {}
+
+  core::ArrayId add(core::HeldField held);
+  Field& operator[](core::ArrayId id);  // like the next, throws UsageError
+  Field& accessible(core::ArrayId id);  // to get, put and their kin
+
+  // If so, each boundary of the job outside an advance waits for all workers.
+  bool are_open() const { return !grids_.empty() && !are_shut_; }
+  void shut() { are_shut_ = true; }  // for a job of 0.3.0 or before, whose rounds must stay
+  void set_advancing(bool is_advancing) { is_advancing_ = is_advancing; }
+
+  void keep_before_change(core::ArrayId id);  // any thread may call this
+
+  // At such a boundary, in this order.
+  bool have_all_owners() const;
+  void hold_all();  // so that the next announcement leaves no cell without an owner
+  void announce(Collectives& tally);
+  void take_announcements(const Collectives& total);
+  void pass_boundary(Round round);
+  Round boundary() const { return boundary_; }  // the last round of the last one
+
+  void save(Snapshot& state, Allocator& allocator) const;
+  void restore(const Snapshot& state);
+
+ private:
+  Rank self_;
+  std::deque<FieldGrid> grids_;
+  std::deque<Field> fields_;
+  Round boundary_{};
+  bool are_shut_ = false;
+  bool is_advancing_ = false;
+  std::mutex copying_;
+};
+
+}  // namespace polder::worker

@@ -1,0 +1,86 @@
+"""A stencil's fields as global arrays, on real processes and from each language."""
+
+import numpy as np
+import xarray
+
+from local_cluster import program, wait_until
+from scripted import PROTECTED, PYTHON_ENV, script
+
+PLAIN = "--shape 2x2 --local 4 --protect off"
+
+
+def test_drifters_move_as_numpy_has_it(start_job):
+    size, numbers = 97, np.arange(1000)
+    y, x, level = numbers * 37 % size, numbers**2 % size, np.zeros((size, size), int)
+    for _ in range(20):
+        for _ in range(10):
+            old = np.pad(level, 1)
+            level = (
+                4 * level + old[:-2, 1:-1] + old[2:, 1:-1] + old[1:-1, :-2] + old[1:-1, 2:]
+            ) // 8
+        down = level[(y + 1) % size, x] < level[y, (x + 1) % size]
+        y, x = (y + down) % size, (x + ~down) % size
+        np.add.at(level, (y, x), 10_000)
+    result = start_job(PLAIN, program("example-drifters"), size, 20).finish()
+    assert result.stdout.endswith(f"sum of rows {y.sum()}\n"), result.stderr
+
+
+def test_c_steps_a_stencil_from_zarr_to_zarr(start_job, tmp_path):
+    cells = np.arange(2000).reshape(40, 50)
+    xarray.Dataset({"start": (("y", "x"), cells)}).to_zarr(tmp_path / "in.zarr")
+    paths = tmp_path / "in.zarr" / "start", tmp_path / "out.zarr"
+    result = start_job(PLAIN, program("c-stencil"), *paths).finish()
+    assert result.stdout == "3 visits\n", result.stderr
+    cells[0, 0] += cells.size
+    for _ in range(3):
+        cells = np.pad(cells, [(1, 0), (0, 0)])[:-1] + np.arange(50)
+    frames = xarray.open_zarr(paths[1], consolidated=False, chunks=None)["cells"].values
+    assert np.array_equal(frames, [0 * cells, cells])
+
+
+def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_path):
+    """The job goes on until its gate opens, and every worker checks each read against NumPy."""
+    gate = tmp_path / "gate"
+    body = f"""
+        import os
+        grid = polder.Stencil(job, "grid", (60, 70), 1)
+        heat, is_open = grid.field(np.int64), job.state("is open", np.int32)
+        copy = job.list("copy", np.int64)
+        def kernel(cells):
+            cells.write(heat)[...] = cells.read(heat)[:-2, 1:-1] + cells.read(heat)[1:-1, 2:]
+        for step in job.once():
+            step.set(copy, np.zeros(60 * 70, np.int64))
+        for step in job.supersteps():
+            grid.advance(3, kernel)
+            cells = step.get(copy).reshape(60, 70)
+            for _ in range(3):
+                cells = np.pad(cells, 1)[:-2, 1:-1] + np.pad(cells, 1)[1:-1, 2:]
+            points = np.random.default_rng(step.number).integers(0, 60, (job.ranks, 20, 2))
+            own = points[job.rank]
+            assert np.array_equal(step.get(heat, own), cells[own[:, 0], own[:, 1]])
+            step.add(heat, own, 1)
+            np.add.at(cells, (points[..., 0], points[..., 1]), 1)
+            step.set(copy, cells)
+            step.print(step.number)
+            step.min(is_open, int(step.observe(lambda: os.path.exists({str(gate)!r}))))
+            step.wait()
+            if step.get(is_open):
+                step.end_loop()
+        """
+    job = start_job(PROTECTED, *script(tmp_path, body), env=PYTHON_ENV)
+
+    def wait_for_more_supersteps():
+        goal = job.stdout.count("\n") + 60
+        wait_until(lambda: job.stdout.count("\n") >= goal or job.launcher.poll(), "more lines")
+
+    for pod in 1, 0:
+        wait_for_more_supersteps()
+        wait_until(lambda: all(each["protected"] for each in job.status()["pods"]), "protection")
+        job.crash_in_pod(pod)
+        wait_until(lambda: job.status()["pods"][pod]["rollbacks"] >= 1, "the rollback")
+    wait_for_more_supersteps()
+    gate.touch()
+    result = job.finish()
+    assert result.status == 0, result.stderr
+    numbers = [int(line) for line in result.stdout.split()]
+    assert numbers == [at // 6 for at in range(len(numbers))]

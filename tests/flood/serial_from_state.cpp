@@ -35,7 +35,9 @@ int main(int argc, char** argv) {
     while (!clock.finished(problem) && !clock.awaits_review()) {
       found = found | model.step(clock.next(problem)).found;
     }
-    if (!problem.time_step && !clock.review(problem, found)) {
+    Soundings depths;
+    depths.add(model.water().depth, grid, problem.dry_depth);
+    if (!problem.time_step && !clock.review(problem, found, depths)) {
       copy(at_start.water(), model.water(), grid);
     }
   }

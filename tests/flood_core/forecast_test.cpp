@@ -103,6 +103,18 @@ TEST(Forecast, HasTheSerialResultsForAnyCut) {
   }
 }
 
+TEST(Forecast, HasTheSerialResultsWhereDeepWaterTakesShortSteps) {
+  Problem problem = with_warnings(with_weather(bay_with_deeps()));
+  problem.duration = 400;
+  problem.gauge_every = 70;
+  ASSERT_LT(run_serial(problem, nullptr).steps, 400);
+  for (const char* shape : {"1", "2x3", "9x2"})
+    expect_serial_results(problem, shape, std::nullopt, false);
+  expect_serial_results(problem, "4x1", 40, false);
+  problem.duration = 12;
+  expect_serial_results(problem, "2x1", 40, true);
+}
+
 TEST(Forecast, HasTheSerialResultsInManyTiles) {
   Problem wide = puddles(197, 10'271, 29);
   wide.gauge_every = 4.25;

@@ -7,6 +7,7 @@
 #include "core/digest.hpp"
 #include "core/kernel.hpp"
 #include "core/mix.hpp"
+#include "core/reference.hpp"
 #include "core/serial.hpp"
 #include "problems.hpp"
 
@@ -14,7 +15,8 @@ namespace flood {
 namespace {
 
 // In boxes that are cut anew at each step. Those with nothing but rest around them are copied.
-std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
+std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70,
+                             scheme::DeepWater deep = {}) {
   const Window grid = problem.grid();
   const Ground ground(problem, grid.grown(1));
   const std::array buffers{WaterBuffer(grid.grown(1)), WaterBuffer(grid.grown(1))};
@@ -25,7 +27,9 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
   std::uint64_t draws = 0;
   const auto draw = [&](Index most) { return 1 + static_cast<Index>(mix(++draws) % most); };
   for (Clock clock(problem); !clock.finished(problem); std::swap(old, next)) {
-    const std::array terms{model.terms(clock.next(problem), grid)};
+    Tick tick = clock.next(problem);
+    tick.deep = deep;
+    const std::array terms{model.terms(tick, grid)};
     const std::vector<Window> stirred = model.stirred(terms);
     for (Window box; box.bottom < grid.bottom;) {
       // From east to west, so that a write beyond either end of a row would show.
@@ -66,6 +70,28 @@ TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
     for (const std::string& name : kernel::instruction_sets()) {
       kernel::use_instruction_set(name);
       EXPECT_EQ(stepped_digest(problem), expected) << name;
+    }
+  }
+  kernel::use_instruction_set(kernel::instruction_sets().front());
+}
+
+TEST(Model, GivesTheReferenceBitsWithShortSteps) {
+  for (const auto& [time_step, short_steps] : {std::pair(0.21, 2), {0.3, 5}, {1.2, 16}}) {
+    Problem problem = with_weather(bay_with_deeps());
+    problem.outflows = {Edge::kNorth};
+    problem.time_step = time_step;
+    problem.duration = 60 * time_step;
+    const scheme::DeepWater deep{6, short_steps};
+    Reference reference(problem);
+    for (Clock clock(problem); !clock.finished(problem);) {
+      Tick tick = clock.next(problem);
+      tick.deep = deep;
+      reference.step(tick);
+    }
+    for (const std::string& name : kernel::instruction_sets()) {
+      kernel::use_instruction_set(name);
+      EXPECT_EQ(stepped_digest(problem, 30, deep), digest(reference.water(), problem.grid()))
+          << name;
     }
   }
   kernel::use_instruction_set(kernel::instruction_sets().front());

@@ -96,4 +96,28 @@ inline Problem puddles(Index rows, Index columns, Index steps) {
   return problem;
 }
 
+// A tide on a beach. The sea is 5 m deep, but where `hollow` gives a depth that is not 0.
+inline Problem bay(const std::function<double(Index row, Index column)>& hollow) {
+  return {.rows = 50,
+          .columns = 75,
+          .cell_size = 20,
+          .bed = field_of([=](Index row, Index column) {
+            const double depth = hollow(row, column);
+            return depth != 0 ? -depth : std::max(-5.0, 0.25 * (column - 65));
+          }),
+          .initial_level = 0,
+          .duration = 1000,
+          .levels = {{.edge = Edge::kWest, .points = {{Series{{0, 700, 1400}, {0, 1, -1}}}}}}};
+}
+
+// With a short trench at the open edge, and random depths and rocks further in.
+inline Problem bay_with_deeps() {
+  return bay([](Index row, Index column) -> double {
+    if (row == 9 && column < 12) return 500;
+    if (std::abs(row - 30) > 4 || std::abs(column - 28) > 5) return 0;
+    const std::uint64_t draw = mix(100 * row + column);
+    return draw % 7 == 0 ? -kWall : static_cast<double>(draw % 500);
+  });
+}
+
 }  // namespace flood

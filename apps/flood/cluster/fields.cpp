@@ -7,7 +7,7 @@
 namespace flood {
 namespace {
 
-constexpr std::chrono::nanoseconds kCellTime{1};  // on a core whose other thread is busy too
+constexpr std::chrono::nanoseconds kCellTime{4};  // on a core whose other thread is busy too
 
 template <class T>
 Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box) {

@@ -24,9 +24,10 @@ class Forecast {
         fields_(job, problem_, exchange_every, keeps_results),
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
         clock_(job.state<Clock>("time")),
-        found_here_(job.state<Survey>("survey here")),
+        found_here_(job.state<Evidence>("survey here")),
         speed_(job.state<float>("speed")),
         overdraft_(job.state<float>("overdraft")),
+        soundings_(job.list<Index>("soundings")),
         from_{given.start_time} {
     if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
     if (!problem_.feeds.empty()) meetings_.emplace(job, updates_, recorder_.get(), bulletins);
@@ -134,13 +135,16 @@ class Forecast {
   void end_period(const polder::Step& outer, Clock& clock) {
     const bool is_guessed = clock.awaits_review();
     for (const polder::Step& step : job_.once()) {
-      step.max(speed_, step.get(found_here_).speed);
-      step.max(overdraft_, step.get(found_here_).overdraft);
+      step.max(speed_, step.get(found_here_).survey.speed);
+      step.max(overdraft_, step.get(found_here_).survey.overdraft);
+      step.sum_each(soundings_, step.get(found_here_).depths.counts);
       step.set(found_here_, {});
       if (meetings_) meetings_->look(step, clock.time());
     }
+    Soundings depths;
+    std::ranges::copy(outer.get(soundings_), depths.counts.begin());
     const bool stands =
-        !is_guessed || clock.review(problem_, {outer.get(speed_), outer.get(overdraft_)});
+        !is_guessed || clock.review(problem_, {outer.get(speed_), outer.get(overdraft_)}, depths);
     if (frames_ && is_guessed) frames_->settle(outer, stands);
     const bool has_news = stands && meetings_ && meetings_->take_news(outer);
     if (has_news) {
@@ -162,10 +166,11 @@ class Forecast {
   const Problem& problem_;
   Fields fields_;
   std::unique_ptr<Recorder> recorder_;
-  polder::State<Clock> clock_;        // at the start of the stretch
-  polder::State<Survey> found_here_;  // in the period so far
+  polder::State<Clock> clock_;          // at the start of the stretch
+  polder::State<Evidence> found_here_;  // in the period so far
   polder::State<float> speed_;
   polder::State<float> overdraft_;
+  polder::List<Index> soundings_;
   Clock::Moment from_;
   std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;

@@ -7,13 +7,13 @@
 namespace flood {
 
 Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
-                 polder::State<Survey> found)
+                 polder::State<Evidence> found)
     : problem_(problem), fields_(fields), recorder_(recorder), found_(found), model_(problem) {}
 
 void Stretch::take(const Clock& clock, Index steps) {
   clock_ = clock;
   origin_ = clock.steps();
-  const polder::Rules<2> rules{
+  polder::Rules<2> rules{
       .kernel = [&](const Slice& slice) { step_slice(slice); },
       .rests =
           [&](const Slice& slice) {
@@ -26,6 +26,7 @@ void Stretch::take(const Clock& clock, Index steps) {
           [&](Index step) { return recorder_ && terms(step) && terms(step)->tick.ends_report; },
       .watch = [&](const Slice& slice) { recorder_->measure(slice, terms(slice.step())->tick); },
       .settle_before = [&](const polder::Step& step, Index end) { settle(step, end); }};
+  rules.reach = clock.deep_water(problem_).reach();
   fields_.stencil().advance(steps, rules);
 }
 
@@ -56,10 +57,10 @@ void Stretch::step_slice(const Slice& slice) {
   const WaterView old = fields_.water(slice);
   const Water next = fields_.next_water(slice);
   const Model::Terms& step = *terms(slice.step());
-  const auto [found, moved] =
-      model_.step(step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
-                  kernel::Cells::kInSkewedTile);
-  if (!problem_.time_step) note(slice.step(), found);
+  const auto [found, moved] = model_.step(
+      step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
+      step.tick.deep.reach() == 1 ? kernel::Cells::kInSkewedTile : kernel::Cells::kAnywhere);
+  if (!problem_.time_step) note(slice, step.tick, found);
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step.tick, moved);
   // Before the step, since a speed needs the cells around its own.
@@ -67,16 +68,22 @@ void Stretch::step_slice(const Slice& slice) {
     kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
 }
 
-void Stretch::note(Index step, const Survey& survey) {
+void Stretch::note(const Slice& slice, const Tick& tick, const Survey& survey) {
+  std::optional<Soundings> depths;
+  if (tick.is_sounded) {
+    depths.emplace().add(fields_.next_water(slice).depth, window_of(slice.owned()),
+                         problem_.dry_depth);
+  }
   const std::scoped_lock lock(mutex_);
-  Survey& noted = noted_[step];
-  noted = noted | survey;
+  Evidence& noted = noted_[slice.step()];
+  noted.survey = noted.survey | survey;
+  if (depths) noted.depths += *depths;
 }
 
 void Stretch::settle(const polder::Step& step, Index end) {
-  Survey found = step.get(found_);
+  Evidence found = step.get(found_);
   for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
-    found = found | noted_.begin()->second;
+    found += noted_.begin()->second;
   }
   prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
   step.set(found_, found);

@@ -13,7 +13,7 @@ class Stretch {
  public:
   // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
-          polder::State<Survey> found);
+          polder::State<Evidence> found);
 
   // Takes the clock's next `steps` steps.
   void take(const Clock& clock, Index steps);
@@ -22,13 +22,13 @@ class Stretch {
   std::vector<polder::Box<2>> prepare(const Window& cells, Index first, Index end);
   const Model::Terms* terms(Index step) const;
   void step_slice(const Slice& slice);
-  void note(Index step, const Survey& survey);
+  void note(const Slice& slice, const Tick& tick, const Survey& survey);
   void settle(const polder::Step& step, Index end);
 
   const Problem& problem_;
   const Fields& fields_;
   Recorder* recorder_;
-  polder::State<Survey> found_;
+  polder::State<Evidence> found_;
   Model model_;
 
   Clock clock_;                             // after the last step that was prepared
@@ -36,7 +36,7 @@ class Stretch {
   std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
   std::mutex mutex_;
-  std::map<Index, Survey> noted_;  // likewise
+  std::map<Index, Evidence> noted_;  // likewise
 };
 
 }  // namespace flood

@@ -90,6 +90,27 @@ Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Windo
   return volume_of(kGrain) * total;
 }
 
+// As volume_of, in two halves, since not all vectors can convert to 64 bits.
+Volume StoredIn(const Plane<const float>& depth, const Window& box) {
+  constexpr int kLowBits = 31;
+  constexpr auto kLowUnits = static_cast<float>(1U << kLowBits);
+  const Index columns = box.columns();
+  std::int64_t high = 0;
+  Volume low = 0;
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const float* const depths = depth.at(row, box.left);
+    std::int64_t low_in_row = 0;
+    for (Index at = 0; at < columns; ++at) {
+      const float scaled = depths[at] * (kVolumeUnitsPerMetre / kLowUnits);
+      const auto whole = static_cast<std::int32_t>(scaled);
+      high += whole;
+      low_in_row += static_cast<std::int32_t>((scaled - static_cast<float>(whole)) * kLowUnits);
+    }
+    low += low_in_row;
+  }
+  return (Volume{high} << kLowBits) + low;
+}
+
 // It writes only what changes, so that quiet cells cost no memory traffic.
 void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
                  float arrival_depth, float time) {
@@ -124,16 +145,16 @@ void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPe
       const Vector depth = lanes.keep(load(depths + at));
       const auto counts = depth >= least_depth;
       if (hn::AllFalse(Wide(), counts)) return;
-      const auto speed_at = [&](const Plane<const float>& flows,
-                                const Plane<const float>& velocities, Index y, Index x) HWY_ATTR {
-        return hn::Min(hn::Abs(load(flows.at(y, x) + at)) / depth,
-                       hn::Abs(load(velocities.at(y, x) + at)));
+      const auto flow_at = [&](const Plane<const float>& flows,
+                               const Plane<const float>& velocities, Index y, Index x) HWY_ATTR {
+        return hn::Min(hn::Abs(load(flows.at(y, x) + at)),
+                       hn::Abs(load(velocities.at(y, x) + at)) * depth);
       };
-      const Vector eastward = hn::Max(speed_at(water.east, water.east_velocity, row, left - 1),
-                                      speed_at(water.east, water.east_velocity, row, left));
-      const Vector southward = hn::Max(speed_at(water.south, water.south_velocity, row - 1, left),
-                                       speed_at(water.south, water.south_velocity, row, left));
-      const Vector speed = hn::Sqrt(eastward * eastward + southward * southward);
+      const Vector eastward = hn::Max(flow_at(water.east, water.east_velocity, row, left - 1),
+                                      flow_at(water.east, water.east_velocity, row, left));
+      const Vector southward = hn::Max(flow_at(water.south, water.south_velocity, row - 1, left),
+                                       flow_at(water.south, water.south_velocity, row, left));
+      const Vector speed = hn::Sqrt(eastward * eastward + southward * southward) / depth;
       const Vector debris = hn::IfThenElse(depth > all(kDebrisDepth), half + half, half);
       const auto raise = [&](float* cells, Vector values) HWY_ATTR {
         lanes.store(hn::Max(load(cells + at), hn::IfThenElseZero(counts, values)), cells + at);
@@ -152,6 +173,7 @@ namespace flood::kernel {
 
 HWY_EXPORT(AddRain);
 HWY_EXPORT(SoakAway);
+HWY_EXPORT(StoredIn);
 HWY_EXPORT(RecordPeaks);
 HWY_EXPORT(RaiseHazards);
 
@@ -163,6 +185,10 @@ std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
                  double from, double until) {
   return HWY_DYNAMIC_DISPATCH(SoakAway)(ground, depth, box, from, until);
+}
+
+Volume stored_in(const Plane<const float>& depth, const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(StoredIn)(depth, box);
 }
 
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,

@@ -17,6 +17,8 @@ std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
                  double from, double until);
 
+Volume stored_in(const Plane<const float>& depth, const Window& box);
+
 // Raises the peaks to the depth at `time`.
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
                   float arrival_depth, float time);

@@ -48,6 +48,14 @@ constexpr double kMostChange = 0.05;  // of the pace, that one period should see
 // The share of the scheme's limit that a guess aims at.
 constexpr double kAim = 0.95;
 
+// Short steps make a cell several times as dear. So few cells may take them, and only if that about
+// doubles the common step. Once begun they go on for less, so that they do not come and go.
+constexpr double kMostDeepShare = 0.05;
+constexpr float kDepthRatioToBegin = 4;
+constexpr float kDepthRatioToGoOn = 3;
+constexpr float kMostDepthRatio = 250;  // which the most short steps can carry
+constexpr float kRoomToRise = 1.0625F;  // within a period
+
 // The steps a second that a guess takes for this water.
 double pace_for(const Problem& problem, const Survey& water) {
   constexpr float kLeastDepth = 0.1F;  // dry ground would allow any step
@@ -125,10 +133,12 @@ void Clock::follow(const Problem& problem) {
 }
 
 Tick Clock::next(const Problem& problem) {
-  const Tick tick = problem.time_step ? next_given(problem) : next_chosen(problem);
+  Tick tick = problem.time_step ? next_given(problem) : next_chosen(problem);
   now_.time = tick.ends_report ? report_time(problem, now_.next_report++) : tick.end();
   ++now_.steps;
   longest_taken_ = std::max(longest_taken_, tick.length);
+  tick.is_sounded = awaits_review();
+  tick.deep = deep_water(problem);
   return tick;
 }
 
@@ -149,7 +159,31 @@ Tick Clock::next_chosen(const Problem& problem) {
   return {now_.time, length, now_.next_report, --steps_to_report_ == 0};
 }
 
-bool Clock::review(const Problem& problem, const Survey& found) {
+scheme::DeepWater Clock::deep_water(const Problem& problem) const {
+  if (common_depth_ == 0) return {};
+  const double squared = (greatest_depth_ - common_depth_) /
+                         scheme::depth_spared_by(1, longest_step_ / problem.cell_size);
+  return {common_depth_, static_cast<int>(std::clamp<double>(std::ceil(std::sqrt(squared)), 2,
+                                                             scheme::kMostShortSteps))};
+}
+
+// Returns what that is expected to add to the pace.
+double Clock::set_common_depth(const Problem& problem, const Soundings& depths) {
+  const float greatest = kRoomToRise * depths.depth_of_all_but(0);
+  const float common =
+      std::max(kRoomToRise * depths.depth_of_all_but(kMostDeepShare), greatest / kMostDepthRatio);
+  const auto pace = [&] {
+    return pace_for(problem, survey_at_rest(common_depth_ > 0 ? common_depth_ : greatest));
+  };
+  const double before = pace();
+  const bool pays =
+      greatest >= common * (common_depth_ > 0 ? kDepthRatioToGoOn : kDepthRatioToBegin);
+  common_depth_ = pays ? common : 0;
+  greatest_depth_ = pays ? greatest : 0;
+  return pace() - before;
+}
+
+bool Clock::review(const Problem& problem, const Survey& found, const Soundings& depths) {
   const double pace = 1 / longest_taken_;
   const double needed = pace_for(problem, found);
   if (is_too_long(problem, longest_taken_, found)) {
@@ -169,8 +203,14 @@ bool Clock::review(const Problem& problem, const Survey& found) {
          std::abs(change) * static_cast<double>(steps) > kMostChange * needed)
     steps /= 2;
   needed_pace_ = needed;
+  if (now_.time >= doubted_until_) {
+    if (const double more = set_common_depth(problem, depths); more != 0) {
+      needed_pace_ = std::max(needed + more, pace_for(problem, survey_at_rest(common_depth_)));
+      if (more < 0) steps = kLeastPeriod;  // since the deep water may have hidden a current
+    }
+  }
   const double least = now_.time < doubted_until_ ? 1 / longest_step_ : 0;
-  begin_period(std::max(needed + rise * static_cast<double>(steps), least), steps);
+  begin_period(std::max(needed_pace_ + rise * static_cast<double>(steps), least), steps);
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "core/problem.hpp"
+#include "core/scheme.hpp"
 #include "core/survey.hpp"
 
 namespace flood {
@@ -14,6 +15,8 @@ struct Tick {
   double length = 0;
   std::size_t report = 0;  // the first that includes this step
   bool ends_report = false;
+  bool is_sounded = false;  // the review that follows needs the Soundings of its new depths
+  scheme::DeepWater deep;
 
   double end() const { return start + length; }
 };
@@ -58,6 +61,9 @@ class Clock {
   // Not while the clock awaits a review.
   Tick next(const Problem& problem);
 
+  // The same for all steps of a period.
+  scheme::DeepWater deep_water(const Problem& problem) const;
+
   // Both are always false if the time step is given.
   bool starts_period() const { return period_steps_ > 0 && now_.steps == start_.steps; }
   bool awaits_review() const;
@@ -69,9 +75,9 @@ class Clock {
   // two multiples of `gauge_every`, its last report is due again, later.
   void follow(const Problem& problem);
 
-  // `found` is the survey of all its steps. Returns whether the period stands. If not, the clock is
-  // back at its start, and all else must follow.
-  bool review(const Problem& problem, const Survey& found);
+  // `found` is the survey of all its steps, and `depths` are those after the last. Returns whether
+  // the period stands. If not, the clock is back at its start, and all else must follow.
+  bool review(const Problem& problem, const Survey& found, const Soundings& depths = {});
 
   // Of the steps that have not been taken back.
   double time() const { return now_.time; }
@@ -83,6 +89,7 @@ class Clock {
  private:
   Tick next_given(const Problem& problem) const;
   Tick next_chosen(const Problem& problem);
+  double set_common_depth(const Problem& problem, const Soundings& depths);
   void begin_period(double pace, Index steps);
 
   Moment now_;
@@ -91,9 +98,10 @@ class Clock {
   double longest_taken_ = 0;  // in the period, which reports may have made shorter
   double needed_pace_ = 0;    // by the period before, in steps a second
   double doubted_until_ = 0;  // the end of the last failed period: no step lengthens before
-  [[maybe_unused]] double unused_ = 0;  // saves hold a clock as its bytes
-  Index period_steps_ = 0;              // 0 if the time step is given
-  Index steps_to_report_ = 0;           // 0 if they must be counted again
+  float common_depth_ = 0;    // both are 0 unless deeper water takes short steps
+  float greatest_depth_ = 0;
+  Index period_steps_ = 0;     // 0 if the time step is given
+  Index steps_to_report_ = 0;  // 0 if they must be counted again
   Index steps_taken_back_ = 0;
   std::size_t reports_ = 0;
 };

@@ -69,6 +69,14 @@ struct Columns {
     if (count % kLanes == 0) action(count, SomeLanes(0, 0));
   }
 
+  // Calls `action(lanes)` for one of the vectors.
+  template <class Action>
+  HWY_INLINE void with_lanes(Index at, Action action) const {
+    if (at > 0 && at < last) [[likely]]
+      return action(AllLanes());
+    action(at == 0 ? head : tail);
+  }
+
   Index first;
   Index count;  // from the first to the box's end
   Index last;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -49,13 +50,22 @@ Volume replace(float& depth, float value) {
   return volume_of(value) - volume_of(std::exchange(depth, value));
 }
 
+constexpr std::array<char, kLineCells * sizeof(CoastPlace)> kUnmaskedLine{};
+
 // Calls `action(place, row, column)` for the cells of the box that are under a mask.
 void for_each_masked(const GroundView& ground, const Window& box, const auto& action) {
   if (!ground.masks.data) return;
   for (Index row = box.top; row < box.bottom; ++row) {
     if (!ground.has_mask_in(box.rows_between(row, row + 1))) continue;
-    for (Index column = box.left; column < box.right; ++column) {
-      if (const CoastPlace place = *ground.masks.at(row, column)) action(place, row, column);
+    const CoastPlace* const places = ground.masks.at(row, box.left);
+    for (Index from = 0; from < box.columns(); from += kLineCells) {
+      const Index end = std::min(from + kLineCells, box.columns());
+      if (end - from == kLineCells &&
+          std::memcmp(places + from, kUnmaskedLine.data(), sizeof kUnmaskedLine) == 0)
+        continue;
+      for (Index at = from; at < end; ++at) {
+        if (places[at]) action(places[at], row, box.left + at);
+      }
     }
   }
 }
@@ -84,7 +94,7 @@ Forcing::Forcing(const Problem& problem)
 
 Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   Dose dose{.tick = tick,
-            .step = {tick.length, problem_.cell_size, problem_.dry_depth},
+            .step = {tick.length, problem_.cell_size, problem_.dry_depth, tick.deep},
             .showers = rainfall_.showers(tick, cells),
             .drains = outflows_.drains_in(cells)};
   dose.inflows.resize(supplies_.size());
@@ -136,6 +146,12 @@ bool Forcing::is_held(const GroundView& ground, Index row, Index column) const {
          std::ranges::any_of(held_edges_, has_cell);
 }
 
+void Forcing::for_each_held(const GroundView& ground, const Window& box,
+                            const std::function<void(Index row, Index column)>& action) const {
+  for_each_masked(ground, box, [&](CoastPlace, Index row, Index column) { action(row, column); });
+  for (const HeldEdge& edge : held_edges_) for_each_cell(edge.cells & box, std::ref(action));
+}
+
 void Forcing::still_held_faces(const GroundView& ground, const Water& next,
                                const Window& box) const {
   const auto still = [&](Index row, Index column) {
@@ -144,8 +160,7 @@ void Forcing::still_held_faces(const GroundView& ground, const Water& next,
     if (is_held(ground, row + 1, column))
       *next.south.at(row, column) = *next.south_velocity.at(row, column) = 0;
   };
-  for_each_masked(ground, box, [&](CoastPlace, Index row, Index column) { still(row, column); });
-  for (const HeldEdge& edge : held_edges_) for_each_cell(edge.cells & box, still);
+  for_each_held(ground, box, std::ref(still));
 }
 
 // Where levels overlap, the last one holds. A wall is above them all.

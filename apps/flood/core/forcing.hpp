@@ -40,6 +40,9 @@ class Forcing {
   Volumes apply(const Dose& dose, const GroundView& ground, const WaterView& old,
                 const Forced& forced, const Window& box) const;
 
+  void for_each_held(const GroundView& ground, const Window& box,
+                     const std::function<void(Index row, Index column)>& action) const;
+
   // Held water is still, or a jet could feed itself. This closes the box's faces between held
   // cells.
   void still_held_faces(const GroundView& ground, const Water& next, const Window& box) const;

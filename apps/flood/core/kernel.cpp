@@ -151,57 +151,88 @@ class alignas(HWY_MAX_BYTES) CellRow {
   std::array<RowValues, 2> half_resistance_;
 };
 
+// Some of a row's vectors, as columns from the first. It is filled without a branch.
+class VectorList {
+ public:
+  template <class Test>
+  HWY_INLINE void fill(Index end, Test is_wanted) {
+    std::int32_t* next = places_.data();
+    for (Index at = 0; at < end; at += kLanes) {
+      *next = static_cast<std::int32_t>(at);
+      next += is_wanted(at);
+    }
+    end_ = next;
+  }
+
+  const std::int32_t* begin() const { return places_.data(); }
+  const std::int32_t* end() const { return end_; }
+  bool empty() const { return begin() == end(); }
+
+ private:
+  std::array<std::int32_t, std::tuple_size_v<RowValues> / kLanes> places_;
+  const std::int32_t* end_ = places_.data();
+};
+
+// What one loop over a row hands to the next.
+struct Scratch {
+  std::array<CellRow, 2> rows;
+  alignas(HWY_MAX_BYTES) RowValues pushed;
+  RowValues inside;  // 1 in the box's columns, and 0 beyond them
+};
+
 // Steps a box's faces a row at a time, with the cells one row ahead.
 class Sweep {
  public:
   HWY_INLINE Sweep(const Coefficients& step, const GroundView& ground, const WaterView& old,
-                   const Forced& forced, const Water& next, const Window& box,
-                   std::array<CellRow, 2>& rows)
+                   const Forced& forced, const Water& next, const Window& box, Scratch& scratch)
       : step_(step),
         ground_(ground),
         old_(old),
         forced_(forced),
         next_(next),
         columns_(old.depth, box),
-        rows_(rows) {}
+        scratch_(scratch) {
+    columns_.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      hn::Store(lanes.keep(all(1)), Wide(), &scratch.inside[at]);
+    });
+  }
 
   // Returns the signals in the box's columns. It leaves out cells that have no wet neighbour.
   HWY_NOINLINE Lanes prepare(Index row) {
-    const Coefficients& step = step_;
-    const Columns columns = columns_;
-    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
-    const float* const old_depths = old_.depth.at(row, columns.first);
-    const float* const depths = forced_.depth.at(row, columns.first);
-    const float* const arrived =
-        forced_.arrived.data ? forced_.arrived.at(row, columns.first) : nullptr;
-    const float* const roughness =
-        ground_.is_uniform() ? nullptr : ground_.roughness.at(row, columns.first);
+    const Coefficients step = step_;
+    const Index first = columns_.first;
+    const float* const depths = forced_.depth.at(row, first);
     const Index down = forced_.depth.stride;
+    VectorList near_water;
+    near_water.fill(columns_.count + 1, [&](Index at) HWY_ATTR FLOOD_INLINE {
+      const float* const cells = depths + at;
+      return any(max(max(max(load(cells - 1), load(cells + 1)), load(cells)),
+                     max(load(cells - down), load(cells + down))) >= step.dry_depth);
+    });
+    const OldFaces<Lanes, lanes_at> faces(old_, row, first);
+    const float* const old_depths = old_.depth.at(row, first);
+    const float* const arrived = forced_.arrived.data ? forced_.arrived.at(row, first) : nullptr;
+    const float* const roughness =
+        ground_.is_uniform() ? nullptr : ground_.roughness.at(row, first);
     const Lanes uniform_roughness = ground_.uniform_roughness;
     CellRow& cells = cells_in(row);
+    const float* const inside = scratch_.inside.data();
     Lanes fastest = 0.0F;
-    columns.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+    for (const Index at : near_water) {
       const Lanes depth = load(depths + at);
-      if (!is_wet(depth) && !is_wet(max(max(load(depths + at - 1), load(depths + at + 1)),
-                                        max(load(depths + at - down), load(depths + at + down)))))
-        return;
       const Cell<Lanes> cell = prepare_cell<Lanes>(
           step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
           load(old_depths + at), depth, arrived ? dilution(lanes_at(arrived + at), depth) : 0.0F,
           faces.pair(0, at), faces.pair(1, at));
       cells.set(at, cell);
-      fastest = max(lanes.keep(cell.signal.values), fastest);
-    });
+      fastest = max(only(lanes_at(inside + at) > 0.0F, cell.signal), fastest);
+    }
     return fastest;
   }
 
   // Sets a row of the new water, once it and the next are prepared.
   HWY_NOINLINE void step_faces(Index row) {
-    const Coefficients& step = step_;
     const Columns columns = columns_;
-    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
-    const float* const beds = ground_.bed.at(row, columns.first);
-    const float* const beds_below = ground_.bed.at(row + 1, columns.first);
     const float* const depths = forced_.depth.at(row, columns.first);
     const float* const depths_below = forced_.depth.at(row + 1, columns.first);
     float* const new_depths = next_.depth.at(row, columns.first);
@@ -209,31 +240,64 @@ class Sweep {
     float* const south_flows = next_.south.at(row, columns.first);
     float* const east_velocities = next_.east_velocity.at(row, columns.first);
     float* const south_velocities = next_.south_velocity.at(row, columns.first);
-    const CellRow& cells = cells_in(row);
-    const CellRow& below = cells_in(row + 1);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+    const Lanes dry_depth = step_.dry_depth;
+    VectorList wet;
+    wet.fill(columns.count, [&](Index at) HWY_ATTR FLOOD_INLINE {
       const Lanes depth = load(depths + at);
-      Face<Lanes> east{0.0F, 0.0F};
-      Face<Lanes> south = east;
-      if (is_wet(max(depth, max(load(depths + at + 1), load(depths_below + at))))) {
-        east =
-            step_face(step, cells.side(0, at, beds + at, depths + at),
-                      cells.side(0, at + 1, beds + at + 1, depths + at + 1), faces.around(0, at));
-        south =
-            step_face(step, cells.side(1, at, beds + at, depths + at),
-                      below.side(1, at, beds_below + at, depths_below + at), faces.around(1, at));
-      }
-      lanes.store(depth.values, new_depths + at);
-      lanes.store(east.flow.values, east_flows + at);
-      lanes.store(south.flow.values, south_flows + at);
-      lanes.store(east.velocity.values, east_velocities + at);
-      lanes.store(south.velocity.values, south_velocities + at);
+      const bool is_wet =
+          any(max(depth, max(load(depths + at + 1), load(depths_below + at))) >= dry_depth);
+      columns.with_lanes(at, [&](const auto& lanes) HWY_ATTR FLOOD_INLINE {
+        lanes.store(depth.values, new_depths + at);
+        if (is_wet) return;
+        lanes.store(all(0), east_flows + at);
+        lanes.store(all(0), south_flows + at);
+        lanes.store(all(0), east_velocities + at);
+        lanes.store(all(0), south_velocities + at);
+      });
+      return is_wet;
     });
+    if (wet.empty()) return;
+    step_faces_along<0>(row, wet, east_flows, east_velocities);
+    step_faces_along<1>(row, wet, south_flows, south_velocities);
   }
 
  private:
-  HWY_INLINE bool is_wet(Lanes depth) const { return any(depth >= step_.dry_depth); }
-  HWY_INLINE CellRow& cells_in(Index row) { return rows_[row & 1]; }
+  // In two loops, each of which fits 16 registers.
+  template <int kAxis>
+  HWY_NOINLINE void step_faces_along(Index row, const VectorList& wet, float* flows,
+                                     float* velocities) {
+    const Coefficients step = step_;
+    const Columns columns = columns_;
+    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
+    const float* const beds = ground_.bed.at(row, columns.first);
+    const float* const next_beds = beds + (kAxis == 0 ? 1 : ground_.bed.stride);
+    const float* const depths = forced_.depth.at(row, columns.first);
+    const float* const next_depths = depths + (kAxis == 0 ? 1 : forced_.depth.stride);
+    const CellRow& cells = cells_in(row);
+    const CellRow& next_cells = cells_in(row + kAxis);
+    Scratch& scratch = scratch_;
+    const auto here = [&](Index at) HWY_ATTR FLOOD_INLINE {
+      return cells.side(kAxis, at, beds + at, depths + at);
+    };
+    const auto next = [&](Index at) HWY_ATTR FLOOD_INLINE {
+      return next_cells.side(kAxis, at + 1 - kAxis, next_beds + at, next_depths + at);
+    };
+    for (const Index at : wet) {
+      hn::Store(push_face(step, here(at), next(at), faces.around(kAxis, at)).values, Wide(),
+                &scratch.pushed[at]);
+    }
+    for (const Index at : wet) {
+      const Lanes pushed = load(&scratch.pushed[at]);
+      const Face<Lanes> face = fill_face(step, here(at), next(at), faces.around(kAxis, at), pushed,
+                                         brake_face(here(at), next(at), pushed));
+      columns.with_lanes(at, [&](const auto& lanes) HWY_ATTR FLOOD_INLINE {
+        lanes.store(face.flow.values, flows + at);
+        lanes.store(face.velocity.values, velocities + at);
+      });
+    }
+  }
+
+  HWY_INLINE CellRow& cells_in(Index row) { return scratch_.rows[row & 1]; }
 
   const Coefficients& step_;
   const GroundView& ground_;
@@ -241,14 +305,14 @@ class Sweep {
   const Forced& forced_;
   const Water& next_;
   Columns columns_;
-  std::array<CellRow, 2>& rows_;
+  Scratch& scratch_;
 };
 
 float StepFaces(const Coefficients& step, const GroundView& ground, const WaterView& old,
                 const Forced& forced, const Water& next, const Window& box, Cells cells) {
   // Lanes that count for nothing read what is left in it. On the stack that could be denormal.
-  thread_local std::array<CellRow, 2> rows;
-  Sweep sweep(step, ground, old, forced, next, box, rows);
+  thread_local Scratch scratch;
+  Sweep sweep(step, ground, old, forced, next, box, scratch);
   Outskirts outskirts(ground, old, next, box);
   Lanes fastest = 0.0F;
   Lanes in_row = sweep.prepare(box.top);

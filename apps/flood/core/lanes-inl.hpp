@@ -76,6 +76,7 @@ HWY_INLINE Mask operator==(Lanes a, Lanes b) { return hn::Eq(a.values, b.values)
 
 HWY_INLINE BitLanes operator&(BitLanes a, BitLanes b) { return hn::And(a.values, b.values); }
 HWY_INLINE BitLanes operator|(BitLanes a, BitLanes b) { return hn::Or(a.values, b.values); }
+HWY_INLINE BitLanes operator^(BitLanes a, BitLanes b) { return hn::Xor(a.values, b.values); }
 HWY_INLINE BitLanes operator-(BitLanes a, BitLanes b) { return hn::Sub(a.values, b.values); }
 HWY_INLINE BitLanes operator*(BitLanes a, BitLanes b) { return hn::Mul(a.values, b.values); }
 HWY_INLINE BitLanes operator<<(BitLanes a, int by) { return hn::ShiftLeftSame(a.values, by); }
@@ -103,9 +104,49 @@ HWY_INLINE Lanes sqrt(Lanes a) { return hn::Sqrt(a.values); }
 HWY_INLINE float fma(float a, float b, float c) { return std::fma(a, b, c); }
 HWY_INLINE Lanes fma(Lanes a, Lanes b, Lanes c) { return fused(a.values, b.values, c.values); }
 
+// a b - c
+template <class V>
+HWY_INLINE V fms(std::type_identity_t<V> a, V b, V c) {
+  if constexpr (HWY_NATIVE_FMA && std::is_same_v<V, Lanes>) {
+    return hn::MulSub(a.values, b.values, c.values);
+  } else {
+    return fma(a, b, -c);
+  }
+}
+
 HWY_INLINE float pick(bool where, float yes, float no) { return where ? yes : no; }
 HWY_INLINE Lanes pick(Mask where, Lanes yes, Lanes no) {
   return hn::IfThenElse(where, yes.values, no.values);
+}
+
+// Zero elsewhere.
+HWY_INLINE float only(bool where, float a) { return where ? a : 0; }
+HWY_INLINE Lanes only(Mask where, Lanes a) { return hn::IfThenElseZero(where, a.values); }
+
+// From -most to most.
+template <class V>
+HWY_INLINE V within(V a, V most) {
+  return max(min(a, most), -most);
+}
+
+template <class V>
+HWY_INLINE V greater_size(V a, V b) {
+  return max(abs(a), abs(b));
+}
+
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3  // which has one instruction for each
+HWY_INLINE Lanes within(Lanes a, Lanes most) {
+  return Vector{_mm512_range_ps(a.values.raw, most.values.raw, 0b0010)};
+}
+HWY_INLINE Lanes greater_size(Lanes a, Lanes b) {
+  return Vector{_mm512_range_ps(a.values.raw, b.values.raw, 0b1011)};
+}
+#endif
+
+// Negated where `way` is negative.
+template <class V>
+HWY_INLINE V along(V way, V a) {
+  return from_bits(bits(a) ^ (bits(way) & 0x80000000U));
 }
 
 HWY_INLINE bool both(bool a, bool b) { return a && b; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/cell_loops.hpp"
 #include "core/clock.hpp"
 
 namespace flood {
@@ -77,10 +78,7 @@ void Ledger::add_gauge(std::size_t report, std::size_t gauge, const GaugeReading
 
 void Ledger::add_readings(std::size_t report, const Problem& problem, const GroundView& ground,
                           const WaterView& water, const Window& window) {
-  Volume stored = 0;
-  for_each_cell(
-      window, [&](Index row, Index column) { stored += volume_of(*water.depth.at(row, column)); });
-  add_stored(report, stored);
+  add_stored(report, kernel::stored_in(water.depth, window));
   for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
     const auto& [name, row, column] = problem.gauges[gauge];
     if (!window.contains(row, column)) continue;

@@ -1,5 +1,6 @@
 #include "core/model.hpp"
 
+#include "core/deep_water.hpp"
 #include "core/grains.hpp"
 
 namespace flood {
@@ -28,12 +29,12 @@ Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed
 }  // namespace
 
 Model::Terms Model::terms(const Tick& tick, const Window& cells) {
-  return forcing_.dose(tick, cells.grown(1) & problem_.grid());
+  return forcing_.dose(tick, cells.grown(tick.deep.reach()) & problem_.grid());
 }
 
-Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
-                           const Water& next, const Window& box, const Window& counted,
-                           kernel::Cells cells) const {
+Model::Outcome Model::step_panels(const Terms& terms, const GroundView& ground,
+                                  const WaterView& old, const Water& next, const Window& box,
+                                  const Window& counted, kernel::Cells cells) const {
   Outcome outcome;
   for (Index top = box.top; top < box.bottom; top += kPanelRows) {
     for (Index left = box.left; left < box.right; left += kernel::kMostColumns) {
@@ -44,6 +45,31 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const W
       outcome.moved += moved;
     }
   }
+  return outcome;
+}
+
+// The short steps need the new flows all around the box, so those are found once more.
+void Model::correct_deep_faces(const Terms& terms, const GroundView& ground, const WaterView& old,
+                               const Water& next, const Window& box) const {
+  const auto near_deep_water = [&](const Window& cells, Index distance) {
+    return kernel::deep_part(terms.step, old.depth, cells).grown(distance) & cells;
+  };
+  const Window part = near_deep_water(kernel::with_far_sides(box), 1) & box;
+  if (part.empty()) return;
+  const Window cells =
+      near_deep_water(part.grown(terms.tick.deep.reach() - 1) & problem_.grid(), 2);
+  kernel::ShortSteps steps(cells);
+  step_panels(terms, ground, old, steps.water(), cells, {}, kernel::Cells::kAnywhere);
+  steps.take(terms.step, forcing_, ground, old);
+  copy(steps.water(), next, part);
+}
+
+Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
+                           const Water& next, const Window& box, const Window& counted,
+                           kernel::Cells cells) const {
+  const Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells);
+  if (terms.tick.deep.short_steps > 0 && !box.empty())
+    correct_deep_faces(terms, ground, old, next, box);
   if (problem_.time_step && is_too_long(problem_, terms.tick.length, outcome.found)) {
     // The same cells once more, one at a time, to name the place.
     for_each_cell(box, [&](Index row, Index column) {

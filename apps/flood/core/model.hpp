@@ -22,8 +22,8 @@ class Model {
     Volumes moved;  // in `counted`
   };
 
-  // Sets `box` in `next` from the cells within one of it. `counted` is part of the box. Throws
-  // InputError if a given time step is too long for the box's water.
+  // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the
+  // box. Throws InputError if a given time step is too long for the box's water.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
                const Water& next, const Window& box, const Window& counted = {},
                kernel::Cells cells = kernel::Cells::kAnywhere) const;
@@ -33,6 +33,11 @@ class Model {
   std::vector<Window> stirred(std::span<const Terms> steps) const;
 
  private:
+  Outcome step_panels(const Terms& terms, const GroundView& ground, const WaterView& old,
+                      const Water& next, const Window& box, const Window& counted,
+                      kernel::Cells cells) const;
+  void correct_deep_faces(const Terms& terms, const GroundView& ground, const WaterView& old,
+                          const Water& next, const Window& box) const;
   Outcome step_panel(const Terms& terms, GroundView ground, const WaterView& old, const Water& next,
                      const Window& panel, const Window& counted, kernel::Cells cells) const;
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/deep_water.hpp"
 #include "core/hazard.hpp"
 #include "core/scheme-inl.hpp"
 
@@ -102,6 +103,12 @@ Reference::Reference(const Problem& problem)
     }
   }
   forcing_.still_held_faces(ground(), now, grid);
+  if (tick.deep.short_steps > 0) {
+    kernel::ShortSteps steps(grid);
+    copy(now, steps.water(), grid);
+    steps.take(dose.step, forcing_, ground(), old);
+    copy(steps.water(), now, grid);
+  }
   return {found, moved};
 }
 
@@ -111,15 +118,15 @@ void Reference::record_hazards(const HazardPeaks& peaks) const {
   for_each_cell(problem_.grid(), [&](Index row, Index column) {
     const float depth = *water.depth.at(row, column);
     if (depth < std::max(problem_.dry_depth, kLeastHazardDepth)) return;
-    const auto speed_at = [&](const Plane<float>& flows, const Plane<float>& velocities, Index y,
-                              Index x) {
-      return std::min(std::abs(*flows.at(y, x)) / depth, std::abs(*velocities.at(y, x)));
+    const auto flow_at = [&](const Plane<float>& flows, const Plane<float>& velocities, Index y,
+                             Index x) {
+      return std::min(std::abs(*flows.at(y, x)), std::abs(*velocities.at(y, x)) * depth);
     };
-    const float eastward = std::max(speed_at(water.east, water.east_velocity, row, column - 1),
-                                    speed_at(water.east, water.east_velocity, row, column));
-    const float southward = std::max(speed_at(water.south, water.south_velocity, row - 1, column),
-                                     speed_at(water.south, water.south_velocity, row, column));
-    const float speed = std::sqrt(eastward * eastward + southward * southward);
+    const float eastward = std::max(flow_at(water.east, water.east_velocity, row, column - 1),
+                                    flow_at(water.east, water.east_velocity, row, column));
+    const float southward = std::max(flow_at(water.south, water.south_velocity, row - 1, column),
+                                     flow_at(water.south, water.south_velocity, row, column));
+    const float speed = std::sqrt(eastward * eastward + southward * southward) / depth;
     const float hazard = depth * (speed + half) + (depth > kDebrisDepth ? half + half : half);
     *peaks.speed.at(row, column) = std::max(*peaks.speed.at(row, column), speed);
     *peaks.hazard.at(row, column) = std::max(*peaks.hazard.at(row, column), hazard);

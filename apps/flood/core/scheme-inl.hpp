@@ -66,6 +66,11 @@ struct Face {
   V flow;      // m2/s, as with_grain
 };
 
+template <class V>
+HWY_INLINE V marked(V velocity, auto from_nook) {
+  return from_bits((bits(velocity) & ~1U) | bits(only(from_nook, V(from_bits(1U)))));
+}
+
 // Two opposite faces of a cell, before the step.
 template <class V>
 struct Pair {
@@ -80,7 +85,7 @@ struct Side {
   V depth;
   V led_depth;
   V drag;
-  V calm;              // 1, and down to 0 in water that is fast or slows suddenly
+  V calm;              // 1, and down to 0 in water that is fast or in a bore
   V squared_approach;  // of the water that enters
   V squared_entry;     // this axis's part of that
   V impulse;           // of water that slows down, on the face downstream
@@ -132,17 +137,24 @@ HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V 
   const V led_depth = fma(lead, depth - old_depth, depth);
   const V approach = entry_x + entry_y;
   const V wave = scheme::kWaveWeight * sqrt(depth);
+  const V per_depth = 1.0F / max(depth, step.dry_depth);
+  const V rising = max(depth - old_depth, 0.0F) * step.per_courant * per_depth;
   const V unrest =
-      fma(approach, scheme::kUnrestPerSquaredSpeed,
-          (slowing_between(x) + slowing_between(y)) * wave * scheme::kUnrestPerSlowing);
-  const V calm = min(max(2.0F - (unrest + unrest) / max(depth, step.dry_depth), 0.0F), 1.0F);
-  const V signal = max(fma(twice_current, scheme::kCurrentWeight / 2, wave),
+      fma(min(slowing_between(x) + slowing_between(y), rising),
+          wave * (2 * scheme::kUnrestPerSlowing), approach * (2 * scheme::kUnrestPerSquaredSpeed));
+  const V calm = min(max(2.0F - unrest * per_depth, 0.0F), 1.0F);
+  V common_wave = wave;
+  if (step.deep.short_steps > 0) [[unlikely]] {
+    common_wave = scheme::kWaveWeight *
+                  sqrt(max(min(depth, step.deep.common_depth), depth - step.spared_depth));
+  }
+  const V signal = max(fma(twice_current, scheme::kCurrentWeight / 2, common_wave),
                        twice_current * (scheme::kFloodWave / 2));
   return {{{bed, depth, led_depth, drag, calm, approach, entry_x, impulse_between(x),
             fma(0.25F * drag, twice_speed - twice_x, 0.5F) + diluted},
            {bed, depth, led_depth, drag, calm, approach, entry_y, impulse_between(y),
             fma(0.25F * drag, twice_speed - twice_y, 0.5F) + diluted}},
-          pick(depth >= step.dry_depth, signal, 0.0F)};
+          only(depth >= step.dry_depth, signal)};
 }
 
 // The faces around one, before the step.
@@ -160,8 +172,7 @@ struct Surroundings {
 // to speed up deeper water.
 template <class V>
 HWY_INLINE V lent_by(const Face<V>& beside, V own, V per_film_depth) {
-  const V most = max(abs(beside.flow) * per_film_depth, abs(own));
-  return max(min(beside.velocity, most), -most) - own;
+  return within(beside.velocity, greater_size(beside.flow * per_film_depth, own)) - own;
 }
 
 // The impulse of water that comes round a corner into a face, at twice the flow `entering`, through
@@ -173,7 +184,7 @@ template <class V>
 HWY_INLINE V round_corner(V entering, V here, V next, V depth, auto leads_into_nook) {
   const V turn = here - next;
   const auto follows = either(leads_into_nook, is_odd(bits(here) | bits(next)));
-  return pick(follows, min(entering, abs(turn) * depth) * turn, 0.0F);
+  return only(follows, min(entering, abs(turn) * depth) * turn);
 }
 
 // A face's velocity after the current has carried its own momentum for a step.
@@ -183,8 +194,8 @@ HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<
   // Water that speeds up keeps its energy.
   const V own = old.own;
   const auto back = own < 0.0F;
-  const V gain = max(fma(own, own, -pick(back, next.squared_entry, here.squared_entry)), 0.0F);
-  const V kept = fma(pick(back, gain, -gain), step.half_courant, own);
+  const V gain = max(fms(own, own, pick(back, next.squared_entry, here.squared_entry)), 0.0F);
+  const V kept = fma(along(own, gain), -step.half_courant, own);
 
   // Water that slows down keeps its momentum, and so does water that enters from beside.
   const V both_depths = here.depth + next.depth;
@@ -200,13 +211,13 @@ HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<
     const auto into_nook = both(pick(back, old.behind, old.ahead) == 0.0F, abs(own) > 0.0F);
     // A beach is no wall: the help fades as one depth falls from 3/5 to 1/3 of the other.
     const V depth =
-        min(0.5F * both_depths, max(fma(4.0F, min(here.depth, next.depth), -both_depths), 0.0F));
+        min(0.5F * both_depths, max(fms(4.0F, min(here.depth, next.depth), both_depths), 0.0F));
     of_first = pick(old.beside.first.velocity == 0.0F,
                     round_corner(from_first, old.here.first.velocity, old.next.first.velocity,
                                  depth, into_nook),
                     of_first);
     of_second = pick(old.beside.second.velocity == 0.0F,
-                     round_corner(from_second, -old.here.second.velocity, -old.next.second.velocity,
+                     round_corner(from_second, old.next.second.velocity, old.here.second.velocity,
                                   depth, into_nook),
                      of_second);
   }
@@ -219,28 +230,36 @@ template <class V>
 HWY_INLINE V centred(V depth, const Side<V>& here, const Side<V>& next) {
   const V to_mean = fma(0.5F, here.depth + next.depth, -depth);
   const V room = max((depth - abs(next.bed - here.bed)) - abs(to_mean), 0.0F);
-  return fma(max(min(to_mean, room), -room), min(here.calm, next.calm), depth);
+  return fma(within(to_mean, room), min(here.calm, next.calm), depth);
 }
 
-// The face from `here` to `next`, which lies east or south. It is closed if both are dry, whatever
-// else they hold.
+// The face from `here` to `next`, which lies east or south, is stepped in three stages. This is its
+// velocity before friction.
 template <class V>
-HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
-                             const Surroundings<V>& old) {
-  const V rise = next.bed - here.bed;
-  const V pushed =
-      fma(step.gravity, (here.led_depth - next.led_depth) - rise, advected(step, here, next, old));
+HWY_INLINE V push_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                       const Surroundings<V>& old) {
+  return fma(step.gravity, (here.led_depth - next.led_depth) - (next.bed - here.bed),
+             advected(step, here, next, old));
+}
 
-  // The water that can pass is the giver's, above the higher bed.
+// Friction is implicit in the face's own velocity, which makes a quadratic equation.
+template <class V>
+HWY_INLINE V brake_face(const Side<V>& here, const Side<V>& next, V pushed) {
   const auto back = pushed < 0.0F;
-  V depth = pick(back, next.depth, here.depth) - max(pick(back, -rise, rise), 0.0F);
-  const auto open = both(depth >= step.dry_depth, abs(pushed) >= scheme::kLeastSpeed);
-  depth = centred(min(depth, fma(2.0F, depth, step.onset)), here, next);
-
-  // Friction is implicit in the face's own velocity, which makes a quadratic equation.
   const V half = pick(back, next.half_resistance, here.half_resistance);
   const V drag = pick(back, next.drag, here.drag);
-  const V velocity = pushed / (half + sqrt(fma(half, half, drag * abs(pushed))));
+  return pushed / (half + sqrt(fma(half, half, drag * abs(pushed))));
+}
+
+// A face is closed if both its cells are dry, whatever else they hold.
+template <class V>
+HWY_INLINE Face<V> fill_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                             const Surroundings<V>& old, V pushed, V velocity) {
+  // The water that can pass is the giver's, above the higher bed.
+  const auto back = pushed < 0.0F;
+  V depth = pick(back, next.depth, here.depth) - max(along(pushed, next.bed - here.bed), 0.0F);
+  const auto open = both(depth >= step.dry_depth, abs(pushed) >= scheme::kLeastSpeed);
+  depth = centred(min(depth, fma(2.0F, depth, step.onset)), here, next);
 
   // No flow exceeds the critical one for its energy. That makes every weir, breach and brink.
   const auto fast = both(open, velocity * velocity > scheme::kCritical / 2 * depth);
@@ -255,9 +274,15 @@ HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, cons
     if (any(binds)) depth = pick(binds, sqrt(squared_critical / squared_speed), depth);
   }
   const auto from_nook = pick(back, next.squared_entry, here.squared_entry) == 0.0F;
-  const V marked = pick(from_nook, from_bits(bits(velocity) | 1U), from_bits(bits(velocity) & ~1U));
-  return {pick(open, marked, 0.0F),
-          pick(open, with_grain(velocity * depth, here.depth + next.depth), 0.0F)};
+  return {only(open, marked(velocity, from_nook)),
+          only(open, with_grain(velocity * depth, here.depth + next.depth))};
+}
+
+template <class V>
+HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                             const Surroundings<V>& old) {
+  const V pushed = push_face(step, here, next, old);
+  return fill_face(step, here, next, old, pushed, brake_face(here, next, pushed));
 }
 
 // The old water from some cell on. `Load` reads one value there, or a vector of them.

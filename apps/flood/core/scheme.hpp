@@ -26,9 +26,10 @@ inline constexpr float kMostCarrier = 1.5F;
 inline constexpr float kFilmShare = 1.0F / 3;
 
 // A face takes its giver's depth alone from a Froude number of 0.7 on, and in a bore: where a cell
-// slows its water by a tenth of the waves' speed.
+// slows its water by a seventh of the waves' speed. Only the slowing that raises the cell counts,
+// or a steady current into a hollow would swing.
 inline constexpr float kUnrestPerSquaredSpeed = static_cast<float>(2 / kGravity);
-inline constexpr float kUnrestPerSlowing = static_cast<float>(10 * 0.68 / kGravity);
+inline constexpr float kUnrestPerSlowing = static_cast<float>(7 * 0.68 / kGravity);
 
 // A flow sets in gradually between the dry depth and twice that, or a steady drizzle would pulse.
 inline constexpr float kOnset = 1.96875F;
@@ -39,23 +40,50 @@ inline constexpr float kLeastSpeed = 0x1p-20F;  // m/s
 inline constexpr float kHeadPerSquaredSpeed = static_cast<float>(0.5 / kGravity);
 inline constexpr float kCritical = static_cast<float>(8 * kGravity / 27);  // q^2 over head^3
 
+// The waves of water beyond the common depth take short steps of their own (deep_water.hpp).
+struct DeepWater {
+  float common_depth = 0;  // m
+  int short_steps = 0;     // in each step. With none, all water is common
+
+  // How many cells away a step may read.
+  int reach() const { return short_steps > 0 ? short_steps : 1; }
+};
+
+inline constexpr int kMostShortSteps = 32;
+inline constexpr float kMostShortWeight = 0.25F;  // beyond which short steps are unstable
+
+// The short steps weigh depth so much. 0.91 would just keep still water stable, with no lead.
+inline constexpr double kDeepCaution = 1.1;
+
+// The depth beyond the common one that so many short steps can carry.
+inline double depth_spared_by(int short_steps, double courant) {
+  return kMostShortWeight / 2.0 * short_steps * short_steps /
+         (kDeepCaution * kGravity * courant * courant);
+}
+
 // What a time step's length makes of the equations.
 struct Coefficients {
-  Coefficients(double time_step, double cell_size, float dry_depth)
-      : dry_depth(dry_depth),
+  Coefficients(double time_step, double cell_size, float dry_depth, const DeepWater& deep = {})
+      : deep(deep),
+        spared_depth(static_cast<float>(depth_spared_by(deep.short_steps, time_step / cell_size))),
+        dry_depth(dry_depth),
         onset(-kOnset * dry_depth),
         courant(static_cast<float>(time_step / cell_size)),
         half_courant(courant / 2),
+        per_courant(1 / courant),
         gravity(static_cast<float>(kGravity * time_step / cell_size)),
         lead(static_cast<float>(kLeadPerCourant / 2 * time_step / cell_size)),
         friction{static_cast<float>(kGravity * time_step * 3.77143475),
                  static_cast<float>(kGravity * time_step * -4.19660937),
                  static_cast<float>(kGravity * time_step * 1.42561641)} {}
 
+  DeepWater deep;
+  float spared_depth;
   float dry_depth;
   float onset;
   float courant;  // dt / dx
   float half_courant;
+  float per_courant;
   float gravity;      // g dt / dx
   float lead;         // for each m/s of twice the current
   float friction[3];  // g dt times a parabola that is within 0.062% of x^(-4/3) near 1

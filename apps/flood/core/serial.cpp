@@ -88,13 +88,15 @@ Summary run_serial(const Problem& given, Results* results) {
     copy(model->water(), kept.water(), grid);
     const std::optional<Record> kept_record = record;
     Survey found;
+    Soundings depths;
     do {
       const Tick tick = clock.next(problem);
       const Model::Outcome outcome = model->step(tick);
       found = found | outcome.found;
+      if (tick.is_sounded) depths.add(model->water().depth, grid, problem.dry_depth);
       if (record) record->after(tick, outcome.moved, *model);
     } while (!clock.ends_period(problem));
-    if (clock.awaits_review() && !clock.review(problem, found)) {
+    if (clock.awaits_review() && !clock.review(problem, found, depths)) {
       copy(kept.water(), model->water(), grid);
       record = kept_record;
     } else if (take_news(updates, clock.time())) {

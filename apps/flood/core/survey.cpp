@@ -2,10 +2,41 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/scheme.hpp"
 
 namespace flood {
+namespace {
+
+constexpr float kFloodedDepth = 0.1F;     // m
+constexpr float kShallowestClass = 0.5F;  // m. It holds all that is shallower too
+constexpr int kClassShift = 20;           // of a float's bits
+constexpr auto kFirstClass = std::bit_cast<std::uint32_t>(kShallowestClass) >> kClassShift;
+
+}  // namespace
+
+void Soundings::add(const Plane<const float>& depth, const Window& cells, float dry_depth) {
+  const float least = std::max(kFloodedDepth, dry_depth);
+  for_each_cell(cells, [&](Index row, Index column) {
+    const float value = *depth.at(row, column);
+    if (!(value >= least)) return;
+    const auto bits = std::bit_cast<std::uint32_t>(std::max(value, kShallowestClass));
+    ++counts[std::min<std::size_t>((bits >> kClassShift) - kFirstClass, kClasses - 1)];
+  });
+}
+
+void Soundings::operator+=(const Soundings& other) {
+  std::ranges::transform(counts, other.counts, counts.begin(), std::plus());
+}
+
+float Soundings::depth_of_all_but(double share) const {
+  auto spare =
+      static_cast<Index>(share * static_cast<double>(std::reduce(counts.begin(), counts.end())));
+  std::uint32_t end = kClasses;
+  while (end > 1 && counts[end - 1] <= spare) spare -= counts[--end];
+  return std::bit_cast<float>((kFirstClass + end) << kClassShift);
+}
 
 Survey survey_at_rest(float depth) { return {.speed = scheme::kWaveWeight * std::sqrt(depth)}; }
 

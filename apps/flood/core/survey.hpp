@@ -15,6 +15,30 @@ struct Survey {
   }
 };
 
+// How many flooded cells there are of each depth. The counts of parts add up.
+struct Soundings {
+  static constexpr std::size_t kClasses = 128;  // eight for each doubling
+
+  void add(const Plane<const float>& depth, const Window& cells, float dry_depth);
+  void operator+=(const Soundings& other);
+
+  // A depth that at most this share of them exceed.
+  float depth_of_all_but(double share) const;
+
+  std::array<Index, kClasses> counts{};
+};
+
+// All that the review of a period needs to know.
+struct Evidence {
+  Survey survey;     // of all its steps
+  Soundings depths;  // after the last
+
+  void operator+=(const Evidence& other) {
+    survey = survey | other.survey;
+    depths += other.depths;
+  }
+};
+
 // Of still water. Only a step finds the currents.
 Survey survey_at_rest(float depth);
 Survey survey_at_rest(const Plane<const float>& depth, const Window& window);

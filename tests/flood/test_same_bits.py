@@ -15,9 +15,12 @@ BASIN = ("--synthetic", "basin", "--cells", 211, "--steps", 613, "--seed", 5)
 WET = ("--synthetic", "wet", "--cells", 157, "--steps", 211)
 
 
-@functools.cache
 def serial_digest(*arguments):
     return run(program("polder-flood-serial"), *arguments).digest
+
+
+# Not for runs with files, since a later test may get a folder of the same name.
+made_up_digest = functools.cache(serial_digest)
 
 
 @pytest.fixture
@@ -33,18 +36,18 @@ def cluster_digest(start_job):
 @pytest.mark.parametrize("every", [1, 37, 500])
 @pytest.mark.parametrize("shape", ["1", "2x3", "3x5", "4x6", "2x2x4"])
 def test_any_shape_and_interval(cluster_digest, shape, every):
-    assert cluster_digest(shape, *BASIN, "--exchange-every", every) == serial_digest(*BASIN)
+    assert cluster_digest(shape, *BASIN, "--exchange-every", every) == made_up_digest(*BASIN)
 
 
 @pytest.mark.parametrize("options", [(), ("--exchange-every", 20)])
 def test_neighbours_on_all_sides(cluster_digest, options):
-    assert cluster_digest("9x2", *WET, *options) == serial_digest(*WET)
+    assert cluster_digest("9x2", *WET, *options) == made_up_digest(*WET)
 
 
 @pytest.mark.parametrize("cells", [1, 3, 7])
 def test_more_workers_than_rows(cluster_digest, cells):
     tiny = ("--synthetic", "basin", "--cells", cells, "--steps", 40)
-    assert cluster_digest("4x6", *tiny, "--exchange-every", 3) == serial_digest(*tiny)
+    assert cluster_digest("4x6", *tiny, "--exchange-every", 3) == made_up_digest(*tiny)
 
 
 def test_every_vector_width(cluster_digest):
@@ -53,7 +56,7 @@ def test_every_vector_width(cluster_digest):
     assert len(names) > 1
     for name in names:
         digest = cluster_digest("2x3", *BASIN, "--exchange-every", 37, "--instruction-set", name)
-        assert digest == serial_digest(*BASIN), name
+        assert digest == made_up_digest(*BASIN), name
 
 
 def write_scenario(folder):

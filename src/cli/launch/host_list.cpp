@@ -10,9 +10,6 @@
 namespace polder {
 namespace {
 
-// Each costs a name lookup. If all of them are down, the rest of the block call the keepers.
-constexpr std::size_t kMostEnvoys = 8;
-
 HostPort parts_of(const std::string& entry) {
   return parse_address(control::complete_address(entry)).value();
 }

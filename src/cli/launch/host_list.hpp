@@ -5,6 +5,9 @@
 
 namespace polder {
 
+// Each costs a name lookup. If all of them are down, the rest of the block call the keepers.
+constexpr std::size_t kMostEnvoys = 8;
+
 // Sets the agent's host number and block, from --peers or else from a launcher's excerpt of that
 // list. It may block on name lookups. Throws UsageError for a bad address.
 void place_among_hosts(AgentOptions& agent, const RunOptions& options);

@@ -6,6 +6,7 @@
 #include <asio/ip/address.hpp>
 #include <random>
 
+#include "cli/launch/host_list.hpp"
 #include "cli/launch/ports.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
@@ -152,8 +153,27 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   return assignment;
 }
 
+// None if one of them has no name that other hosts could use.
+std::vector<std::string> Assignments::block_of(std::size_t slot) const {
+  const std::size_t pods = settings_.shape.pod_count();
+  std::vector<std::string> block;
+  for (std::size_t at = slot % pods; at < fleet_.slots.size() && block.size() < kMostEnvoys;
+       at += pods) {
+    const Host& host = fleet_.slots[at].host;
+    const std::string& name = at < founders_.size() ? founders_[at].host
+                              : fleet_.uses_slurm   ? host.address
+                                                    : host.name;
+    if (fleet_.is_lone || (spans_hosts_ && is_loopback(name))) return {};
+    block.push_back(format_address({name, port_of(fleet_.slots[at])}));
+  }
+  return block;
+}
+
 Assignment Assignments::first(std::size_t slot) const {
   Assignment assignment = make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
+  assignment.order.flags.push_back(fmt::format("--host-number={}", slot));
+  if (const std::vector<std::string> block = block_of(slot); !block.empty())
+    assignment.order.flags.push_back(fmt::format("--block={}", fmt::join(block, ",")));
   if (slot < founder_count()) assignment.order.saved_file = saved_.local_file;
   return assignment;
 }

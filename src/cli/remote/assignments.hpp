@@ -27,6 +27,7 @@ class Assignments {
 
  private:
   Assignment make(const AgentSlot& slot, Settings settings, bool standby) const;
+  std::vector<std::string> block_of(std::size_t slot) const;
   std::uint16_t port_of(const AgentSlot& slot) const;
 
   const RunOptions& options_;

@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <iterator>
 #include <regex>
 #include <sstream>
@@ -109,14 +107,6 @@ std::vector<std::string> polder_over_ssh(const std::string& ssh, const Host& hos
       "exec '{}' {}", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')"),
       subcommand));
   return command;
-}
-
-std::optional<std::string> ip_of(const std::string& host) {
-  asio::io_context loop;
-  std::error_code unknown;
-  const auto entries = asio::ip::tcp::resolver(loop).resolve(host, "", unknown);
-  if (entries.empty()) return std::nullopt;
-  return entries.begin()->endpoint().address().to_string();
 }
 
 std::string address_for_ssh(const std::string& ssh, const Host& host) {

@@ -28,9 +28,6 @@ std::vector<Host> read_host_file(const std::filesystem::path& path);
 std::vector<std::string> polder_over_ssh(const std::string& ssh, const Host& host,
                                          std::string_view subcommand);
 
-// None if this machine does not know the name.
-std::optional<std::string> ip_of(const std::string& host);
-
 // The host's real name, if ssh knows it under an alias.
 std::string address_for_ssh(const std::string& ssh, const Host& host);
 

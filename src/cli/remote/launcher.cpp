@@ -29,6 +29,7 @@ constexpr Duration kLookGap = 100ms;
 constexpr Duration kExitTime = 5s;  // for agents to sync their disks once the job has ended
 constexpr Duration kKillTime = 3s;  // for a kill to reach every host
 constexpr Duration kLastCallTime = 1s;
+constexpr Duration kFoundingTime = 60s;
 constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
@@ -83,6 +84,7 @@ class RemoteRun {
   std::optional<remote::LauncherResults> results_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
+  const Time began_ = Time::clock::now();
   Duration look_time_{};
   bool is_closing_ = false;  // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
@@ -230,10 +232,13 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
     ++lost;
     founders_lost += slot < assignments_.founder_count();
   }
-  if ((fleet_.has_save || machines_.size() - lost >= fleet_.machines) &&
-      2 * founders_lost < assignments_.founder_count()) {
+  const bool has_founders = 2 * founders_lost < assignments_.founder_count();
+  // Hosts that hold the save found a run by themselves, and then wait for the others.
+  const bool may_resume =
+      lost < machines_.size() &&
+      (has_founders || Time::clock::now() < began_ + settings_.cut_off + kFoundingTime);
+  if (fleet_.has_save ? may_resume : has_founders && machines_.size() - lost >= fleet_.machines)
     return std::nullopt;
-  }
   return Ending{Outcome::kRefused,
                 fmt::format("the job cannot start without {}. Mend that or leave it out, or keep "
                             "some hosts in reserve with --spares",

@@ -41,6 +41,10 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Observed values](observed-values.md)
 - [Python's views and loops](python-views-and-loops.md)
 - [Writing Zarr from uneven tiles](zarr-chunks.md)
+- [Saving an unchanged program](program-images.md)
+- [The files of a program that knows nothing of replays](files-of-an-image.md)
+- [MPI's messages on supersteps](mpi-on-supersteps.md)
+- [Should plain C and C++ programs be saved as images?](images-as-the-default.md)
 
 ## Saves and logs
 

@@ -24,6 +24,8 @@ struct Options {
   double pauses = 1.14;   // in a second, among all machines
   std::uint64_t seed = 1;
   std::optional<Index> exchange_every;
+  std::optional<Index> period;
+  bool reviews = false;
 };
 
 // One core's cells a second, by slot of time. The same seed gives the same core.
@@ -96,6 +98,9 @@ int main(int argc, char** argv) {
   app.add_option("--pauses", options.pauses, "of 200 ms, in a second among all machines");
   app.add_option("--seed", options.seed);
   app.add_option("--exchange-every", options.exchange_every);
+  app.add_option("--period", options.period, "steps between barriers of the whole job")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--reviews", options.reviews, "take those as reviews inside one advance");
   CLI11_PARSE(app, argc, argv);
 
   polder::Job job;
@@ -108,9 +113,17 @@ int main(int argc, char** argv) {
   for (const polder::Step& step : job.once()) step.sum(possible, 0.0);  // so all start together
 
   Core core(options, job.rank(), job.ranks());
-  grid.advance(options.steps,
-               [&](const polder::Slice<2>& slice) { core.step(slice.box().size()); });
-  for (const polder::Step& step : job.once()) step.sum(possible, 0.0);
+  const Index period = options.period.value_or(options.steps);
+  polder::Rules<2> rules{[&](const polder::Slice<2>& slice) { core.step(slice.box().size()); }};
+  if (options.reviews) {
+    rules.period = period;
+    rules.survey = [&](const polder::Step& step, Index) { step.sum(possible, 0.0); };
+    rules.review = [](const polder::Step&, Index) { return true; };
+  }
+  const Index together = options.reviews ? options.steps : period;
+  for (const polder::Step& outer : job.supersteps((options.steps + together - 1) / together)) {
+    grid.advance(std::min(together, options.steps - outer.number() * together), rules);
+  }
   const Seconds took = core.now();
   for (const polder::Step& step : job.once()) step.sum(possible, core.cells_so_far());
   const auto cells = static_cast<double>(options.cells * options.cells * options.steps);

@@ -156,12 +156,22 @@ struct Rules {
 
   // In place of `settle`, it moves only what was counted in the steps before `end`. A machine that
   // waits may then run on into the next superstep, so `prepare` comes up to a superstep early, and
-  // what it has loaded is needed until those steps are settled.
+  // what it has loaded is needed until those steps are settled. It comes again for the same steps
+  // if the worker's box leaves those cells.
   std::function<void(const Step&, Index end)> settle_before;
 
   // In this advance the kernel may read so far, if that is more than the stencil's reach. At most
   // 32. Beyond the grid, it may still read only as far as the stencil's.
   Index reach = 0;
+
+  // After each `period` steps, and after the last, all workers meet in a superstep of the job.
+  // `survey` starts its collectives. `review` reads their results, may set states and call keep(),
+  // and says alike on all workers whether the advance goes on. Machines run ahead meanwhile, so the
+  // next period may be prepared, and partly stepped, before the review. If the advance ends there,
+  // those steps are undone, and what was counted in them must be dropped.
+  Index period = 0;
+  std::function<void(const Step&, Index end)> survey;
+  std::function<bool(const Step&, Index end)> review;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -228,10 +238,10 @@ class Stencil {
   Slice<N> own(const Step& step) const { return Slice<N>(core_->own(step.step_id())); }
 
   // Takes so many steps, in supersteps of the job. Call it where a loop of the job
-  // could stand.
-  void advance(Index steps, const Rules<N>& rules,
-               Group::Site site = Group::Site::current()) const {
-    core_->advance(steps, untyped(rules), {site.file_name(), site.line()});
+  // could stand. Returns the steps that it took, which are fewer only if a review has ended it.
+  Index advance(Index steps, const Rules<N>& rules,
+                Group::Site site = Group::Site::current()) const {
+    return core_->advance(steps, untyped(rules), {site.file_name(), site.line()});
   }
   void advance(Index steps, std::function<void(const Slice<N>&)> kernel,
                Group::Site site = Group::Site::current()) const {
@@ -261,6 +271,15 @@ class Stencil {
     return [&call](const core::RawSlice& raw) { return call(Slice<N>(raw)); };
   }
 
+  template <class Result, class... More>
+  std::function<Result(core::Iteration, More...)> untyped(
+      const std::function<Result(const Step&, More...)>& call) const {
+    if (!call) return {};
+    return [this, &call](core::Iteration at, More... more) {
+      return call(Step(*worker_, at), more...);
+    };
+  }
+
   core::RawRules untyped(const Rules<N>& rules) const {
     core::RawRules raw{
         untyped(rules.kernel), untyped(rules.rests), {}, rules.watches, untyped(rules.watch)};
@@ -274,14 +293,11 @@ class Stencil {
         return stirred;
       };
     }
-    if (rules.settle) {
-      raw.settle = [this, &rules](core::Iteration at) { rules.settle(Step(*worker_, at)); };
-    }
-    if (rules.settle_before) {
-      raw.settle_before = [this, &rules](core::Iteration at, Index end) {
-        rules.settle_before(Step(*worker_, at), end);
-      };
-    }
+    raw.settle = untyped(rules.settle);
+    raw.settle_before = untyped(rules.settle_before);
+    raw.period = rules.period;
+    raw.survey = untyped(rules.survey);
+    raw.review = untyped(rules.review);
     return raw;
   }
 

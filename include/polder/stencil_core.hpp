@@ -108,6 +108,9 @@ struct RawRules {
   bool has_checked_views = false;  // so the kernel cannot read beyond its reach
   std::function<void(Iteration, Index end)> settle_before;
   Index reach = 0;
+  Index period = 0;
+  std::function<void(Iteration, Index end)> survey;
+  std::function<bool(Iteration, Index end)> review;
 };
 
 class Stencil {
@@ -122,7 +125,7 @@ class Stencil {
   virtual void inherit(std::size_t field, std::string_view saved_as) = 0;
   virtual std::optional<Advanced> advance_of(const Predecessor& old) = 0;
   virtual RawSlice own(StepId step) = 0;
-  virtual void advance(Index steps, const RawRules& rules, Site site) = 0;
+  virtual Index advance(Index steps, const RawRules& rules, Site site) = 0;
   virtual void keep(StepId step) = 0;
   virtual void revert(StepId step) = 0;
   virtual int threads() const = 0;

@@ -20,6 +20,18 @@ void BoundaryCopy::add(const Box3& box, Index steps_ahead) {
   }
 }
 
+void BoundaryCopy::put_back() const {
+  for (const Piece& piece : pieces_) {
+    const core::RawSlice slice = canvas_.slice(piece.box);
+    const std::size_t size = canvas_.element_bytes(piece.field);
+    for_each_row(piece.box, [&](const Point3& first) {
+      copy_if_different(memory_.data() + piece.start + ordinal_in(piece.box, first) * size,
+                        slice.now[piece.field] + slice.addressing.offset(first) * size,
+                        piece.box.extent(2) * size);
+    });
+  }
+}
+
 void BoundaryCopy::clear() {
   pieces_.clear();
   used_bytes_ = 0;

@@ -12,7 +12,8 @@ class BoundaryCopy {
 
   // Of every field and record, so many steps after the canvas's present.
   void add(const Box3& box, Index steps_ahead);
-  void clear();  // keeps the memory, since fresh pages are dear
+  void put_back() const;  // as the canvas's present
+  void clear();           // keeps the memory, since fresh pages are dear
 
   // `cells` has the rows of `box` of that field, end to end. Overwrites those that it has.
   void patch(std::size_t field, const Box3& box, std::byte* cells) const;

@@ -43,7 +43,7 @@ void CellOwner::join(const Teams& teams) {
 // Cuts swing back, so a margin saves loading the same constants again and again.
 void CellOwner::hold(const Box3& needed) {
   if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
-  canvas_.hold(grid_.around(needed, stride_));
+  canvas_.hold(grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3)));
   rest_map_.cover_canvas();
 }
 
@@ -55,13 +55,23 @@ core::RawSlice CellOwner::own() {
   return slice;
 }
 
-void CellOwner::take(const Stint& stint) {
-  if (!watches_reach_ || stint.rules.has_checked_views) return LegRunner(*this, stint).run();
+void CellOwner::run(const Stint& stint, void (LegRunner::*work)()) {
+  if (!watches_reach_ || stint.rules.has_checked_views) return (LegRunner(*this, stint).*work)();
   ReachWatch watch(stint.grid, canvas_, stint.rules);
-  LegRunner(*this,
-            {stint.step, watch.rules(), stint.grid, stint.legs, stint.prospects, stint.later_legs})
-      .run();
+  const Stint watched{stint.step, watch.rules(),   stint.grid,
+                      stint.legs, stint.prospects, stint.later_legs};
+  (LegRunner(*this, watched).*work)();
   refuse_overreach(worker_, stint.grid, watch.overreach());
+}
+
+void CellOwner::take(const Stint& stint) { run(stint, &LegRunner::run); }
+
+void CellOwner::wait_for_review(const Stint& stint) { run(stint, &LegRunner::wait_for_review); }
+
+void CellOwner::turn_back() {
+  boundary_copy_.put_back();
+  boundary_copy_.clear();
+  pyramids_.clear();
 }
 
 void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& after) {

@@ -8,6 +8,8 @@
 
 namespace polder::stencil {
 
+class LegRunner;
+
 class CellOwner {
  public:
   // Legs that follow each other within one superstep.
@@ -25,6 +27,7 @@ class CellOwner {
             std::span<const core::FieldSpec> fields);
 
   const Box3& box() const { return itinerary_.own.box; }
+  void lay_out() { hold(box()); }
   core::RawSlice own();
   void load_constants() { canvas_.load_constants(); }
 
@@ -33,6 +36,11 @@ class CellOwner {
 
   // With their exchanges. Cuts may jump only where no team can have run ahead.
   void take(const Stint& stint);
+
+  // Runs ahead through the boundary of a review.
+  void wait_for_review(const Stint& stint);
+  // Undoes all steps beyond the last superstep's end.
+  void turn_back();
 
   // Takes one leg, from equal areas among `before` to equal areas among `after`.
   void hand_over(const Stint& stint, const Teams& before, const Teams& after);
@@ -47,6 +55,7 @@ class CellOwner {
  private:
   friend class LegRunner;
 
+  void run(const Stint& stint, void (LegRunner::*work)());
   void join(const Teams& teams);
   void hold(const Box3& needed);
 

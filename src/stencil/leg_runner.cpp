@@ -38,29 +38,60 @@ void LegRunner::run() {
   for (std::size_t at = 0; at < stint_.legs.size(); ++at) {
     // A team that is left with no cells cannot tell where its next ones will be.
     const bool is_lost = owner_.itinerary_.own.next.empty();
-    if (pyramids_.empty()) prepare(stint_.legs.subspan(at, is_lost ? 1 : std::dynamic_extent));
-    if (at == 0 && !is_lost && !stint_.later_legs.empty()) prepare(stint_.later_legs);
+    if (pyramids_.empty()) add_pyramids(stint_.legs.subspan(at, is_lost ? 1 : std::dynamic_extent));
+    const Box3 needed = cells_within(0);
+    const auto lacks = [&](const Pyramid& pyramid) {
+      return overlap(pyramid.prepared, needed) != needed;
+    };
+    if (stint_.rules.settle_before && std::ranges::any_of(pyramids_, lacks)) prepare_from(0);
+    if (at == 0 && !is_lost && !stint_.later_legs.empty()) add_pyramids(stint_.later_legs);
+    time_.book(effort_.planning);
     take_leg(stint_.prospects.subspan(at));
   }
 }
 
-void LegRunner::prepare(std::span<const Leg> legs) {
+// As in a leg of no steps, in which no cut moves.
+void LegRunner::wait_for_review() {
+  pyramids_.push_front({.leg = stint_.legs.front(), .base = owner_.box()});
+  owner_.worker_.begin_swap(stint_.step, {}, {});
+  run_ahead_until_packets_come(owner_.box());
+  time_.book(effort_.waiting);
+  pyramids_.pop_front();
+}
+
+void LegRunner::add_pyramids(std::span<const Leg> legs) {
+  for (const Leg& leg : legs) pyramids_.push_back({leg});
+  prepare_from(pyramids_.size() - legs.size());
+}
+
+// That the team may step in the present leg, or after so many more moves of the cuts.
+Box3 LegRunner::cells_within(Index moves) const {
   const Move& own = owner_.itinerary_.own;
-  const Index unknown_moves = std::ssize(pyramids_) + std::ssize(legs) - 1;
-  const Box3 roamed = stint_.grid.around(own.next, unknown_moves * owner_.stride_);
-  const Index most_steps = std::ranges::max(legs, {}, &Leg::steps).steps;
-  const Box3 cells = hull(own.box, stint_.grid.origin_of(roamed, most_steps));
+  Index most_steps = 0;
+  for (const Pyramid& pyramid : pyramids_) most_steps = std::max(most_steps, pyramid.leg.steps);
+  const Box3 roamed = stint_.grid.around(own.next, moves * owner_.stride_);
+  return hull(own.box, stint_.grid.origin_of(roamed, most_steps));
+}
+
+// All that the cuts could reach is many times the box, and they seldom go far. So rules that can be
+// prepared again get only a margin.
+void LegRunner::prepare_from(std::size_t pyramid) {
+  constexpr Index kMovesInMargin = 2;
+  const core::RawRules& rules = stint_.rules;
+  const Box3 cells = cells_within(rules.settle_before ? kMovesInMargin : std::ssize(pyramids_) - 1);
   std::vector<Box3> stirred;
-  if (stint_.rules.prepare && !cells.empty()) {
-    stirred = stint_.rules.prepare(cells, legs.front().first, legs.back().end());
+  if (rules.prepare && !cells.empty()) {
+    stirred = rules.prepare(cells, pyramids_[pyramid].leg.first, pyramids_.back().leg.end());
   }
-  for (const Leg& leg : legs) {
-    std::vector<bool>& watched = pyramids_.emplace_back(Pyramid{leg, {}, stirred}).watched;
-    for (Index step = leg.first; step < leg.end(); ++step) {
-      watched.push_back(stint_.rules.watches && stint_.rules.watches(step));
+  for (; pyramid < pyramids_.size(); ++pyramid) {
+    Pyramid& later = pyramids_[pyramid];
+    later.prepared = cells;
+    later.stirred = stirred;
+    later.watched.clear();
+    for (Index step = later.leg.first; step < later.leg.end(); ++step) {
+      later.watched.push_back(rules.watches && rules.watches(step));
     }
   }
-  time_.book(effort_.planning);
 }
 
 void LegRunner::take_leg(std::span<const Prospect> prospects) {
@@ -92,7 +123,7 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   std::chrono::nanoseconds moving{};
   owner_.hold(stint_.grid.origin_of(own.next, leg.steps));
   time_.book(moving);
-  const std::vector<core::Packet> packets = run_ahead_until_packets_come();
+  const std::vector<core::Packet> packets = run_ahead_until_packets_come(own.next);
   time_.book(effort_.waiting);
   owner_.load_constants();  // or it could read no array, between the halves of the boundary
   time_.book(moving);
@@ -168,13 +199,13 @@ void LegRunner::step(std::size_t pyramid, const Zone& zone, const Onsets& onsets
 
 // Only the program's thread may call the worker, so that one waits. An interpreter's kernel may
 // depend on the settings of its thread.
-std::vector<core::Packet> LegRunner::run_ahead_until_packets_come() {
+std::vector<core::Packet> LegRunner::run_ahead_until_packets_come(const Box3& next) {
   if (pyramids_.size() == 1 || !has_peers() || stint_.rules.has_checked_views)
     return owner_.worker_.end_swap(stint_.step);
   std::vector<core::Packet> packets;
   std::atomic<bool> is_waiting = true;
   const auto run_ahead = [&, waiter = std::this_thread::get_id()] {
-    while (std::this_thread::get_id() != waiter && is_waiting && grow_a_pyramid()) continue;
+    while (std::this_thread::get_id() != waiter && is_waiting && grow_a_pyramid(next)) continue;
   };
   owner_.waiters_.run(run_ahead, [&] {
     packets = owner_.worker_.end_swap(stint_.step);
@@ -183,9 +214,8 @@ std::vector<core::Packet> LegRunner::run_ahead_until_packets_come() {
   return packets;
 }
 
-bool LegRunner::grow_a_pyramid() {
-  const std::optional<Growth> growth =
-      next_growth(stint_.grid, pyramids_, owner_.itinerary_.own.next, owner_.stride_);
+bool LegRunner::grow_a_pyramid(const Box3& next) {
+  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, owner_.stride_);
   if (!growth) return false;
   const auto& [at, base] = *growth;
   Zone zone{{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base};

@@ -14,9 +14,12 @@ class LegRunner {
   LegRunner(CellOwner& owner, const CellOwner::Stint& stint);
 
   void run();
+  void wait_for_review();  // in place of run()
 
  private:
-  void prepare(std::span<const Leg> legs);
+  void add_pyramids(std::span<const Leg> legs);
+  Box3 cells_within(Index moves) const;
+  void prepare_from(std::size_t pyramid);
   void check_reach(const Box3& done, const Onsets& onsets) const;
   bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
   bool is_at_start() const { return pyramids_.front().leg.first == stint_.legs.front().first; }
@@ -28,8 +31,8 @@ class LegRunner {
   void step(std::size_t pyramid, const Zone& zone, const Onsets& onsets, const Onsets& settling,
             const std::function<void()>& errand = {});
 
-  std::vector<core::Packet> run_ahead_until_packets_come();
-  bool grow_a_pyramid();
+  std::vector<core::Packet> run_ahead_until_packets_come(const Box3& next);
+  bool grow_a_pyramid(const Box3& next);
   void fill_gaps(const Zones& zones, const Exchange& exchange, std::span<const core::Bytes> forms);
   void end_leg();
   RestMap::Survey survey(std::size_t pyramid) const;

@@ -1,5 +1,7 @@
 #include "stencil/run_ahead.hpp"
 
+#include "model/errors.hpp"
+
 namespace polder::stencil {
 namespace {
 
@@ -15,8 +17,10 @@ std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& p
   for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, stride)) {
     // The edge of a top is its last stair, which must stay as it is.
     const Pyramid& below = pyramids[at - 1];
-    const Box3 room = overlap(held, grid.inset(below.base, (below.leg.steps + 1) * grid.reach));
+    const Index stairs = below.leg.steps == 0 ? 0 : below.leg.steps + 1;
+    const Box3 room = overlap(held, grid.inset(below.base, stairs * grid.reach));
     const Box3& old = pyramids[at].base;
+    POLDER_ASSERT(hull(room, old) == room);
     if (room == old || pyramids[at].leg.steps == 0) continue;
     const Index cross_section = room.size() / room.extent(axis);
     const Index length = ceiling_of(old.size() + next.size() / kPiecesInLeg + 1, cross_section);

@@ -20,6 +20,7 @@ namespace polder::stencil {
 // As much of a leg as a team has stepped.
 struct Pyramid {
   Leg leg;
+  Box3 prepared;              // the cells, by the rules
   std::vector<bool> watched;  // by step
   std::vector<Box3> stirred;
   Box3 base;

@@ -51,8 +51,8 @@ std::string name_of_field(std::size_t number, core::FieldKind kind) {
 }
 
 std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file) {
-  const std::string course =
-      fmt::format("{}{}.{} of ", kCourse, static_cast<int>(call.opening), call.reach);
+  const std::string course = fmt::format("{}{}.{}.{} of ", kCourse, static_cast<int>(call.opening),
+                                         call.reach, call.period);
   return fmt::format("{}{}{}) at {}", names_all ? course : "", kAdvance, call.steps,
                      file.substr(file.rfind('/') + 1));
 }
@@ -66,9 +66,14 @@ std::optional<Index> steps_in(std::string_view site) {
 std::optional<AdvanceCall> call_in(std::string_view site) {
   const std::optional<Index> steps = steps_in(site);
   if (!steps || !site.starts_with(kCourse)) return std::nullopt;
-  const auto number_at = [&](std::size_t at) { return std::stoll(std::string(site.substr(at))); };
-  return AdvanceCall{*steps, static_cast<Opening>(number_at(kCourse.size())),
-                     number_at(site.find('.') + 1)};
+  std::istringstream words{std::string(site.substr(kCourse.size()))};
+  words.imbue(std::locale::classic());
+  AdvanceCall call{*steps};
+  int opening = 0;
+  char dot = 0;
+  words >> opening >> dot >> call.reach >> dot >> call.period;
+  call.opening = static_cast<Opening>(opening);
+  return call;
 }
 
 // It starts with a size of 0, which the releases up to 0.3.0 never wrote.

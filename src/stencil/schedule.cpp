@@ -110,6 +110,41 @@ Course after_superstep(const std::vector<Leg>& first, const Course& rest) {
 
 }  // namespace
 
+Course Schedule::course(const AdvanceCall& call) const {
+  if (call.period == 0 || call.steps == 0) return without_reviews(call);
+  const Index periods = ceiling_of(call.steps, call.period);
+  const auto end_of = [=](Index period) {
+    return std::min(call.steps, (period + 1) * call.period);
+  };
+  const Course first = without_reviews({end_of(0), call.opening, call.reach});
+  const Course whole = without_reviews({end_of(0), Opening::kNone, call.reach});
+  const Course last =
+      without_reviews({call.steps - end_of(periods - 2), Opening::kNone, call.reach});
+  const auto course_of = [=](Index period) {
+    return period == 0 ? first : period + 1 < periods ? whole : last;
+  };
+  // Its period, and its number in that.
+  const auto locate = [=](Index superstep) {
+    const Index later = superstep - (first.supersteps + 1);
+    return later < 0
+               ? std::pair(Index{0}, superstep)
+               : std::pair(1 + later / (whole.supersteps + 1), later % (whole.supersteps + 1));
+  };
+  const auto is_review = [=](Index superstep) {
+    const auto [period, number] = locate(superstep);
+    return number == course_of(period).supersteps;
+  };
+  const auto legs_of = [=, length = call.period](Index superstep) {
+    const auto [period, number] = locate(superstep);
+    if (is_review(superstep)) return std::vector{Leg{end_of(period)}};
+    std::vector<Leg> legs = course_of(period).legs_of(number);
+    for (Leg& leg : legs) leg.first += period * length;
+    return legs;
+  };
+  const Index later = periods == 1 ? 0 : (periods - 2) * whole.supersteps + last.supersteps;
+  return {first.supersteps + later + periods, legs_of, is_review};
+}
+
 Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options) {
   const Box3 box = innermost_box(grid, teams);
   const std::vector<Index> extents = cut_extents(grid, box);
@@ -123,7 +158,7 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
   const Index stride = std::max(planned.leg_steps * grid.reach, least_stride);
 
   const auto course = [=](const AdvanceCall& call) {
-    const auto& [steps, opening, reach] = call;
+    const auto& [steps, opening, reach, period] = call;
     const Cadence usual{std::clamp<Index>(stride / reach, 1, planned.leg_steps), planned.legs};
     const Cadence quick{best.leg_steps, legs_to_fit};
     const bool starts_quickly = opening != Opening::kNone &&

@@ -24,6 +24,8 @@ struct Leg {
 struct Course {
   Index supersteps = 0;
   std::function<std::vector<Leg>(Index superstep)> legs_of;
+  // Such a superstep ends a period. Its one leg has no steps, and is not taken.
+  std::function<bool(Index superstep)> is_review = [](Index) { return false; };
 };
 
 // A stencil's first advance fits the cuts to the machines' speeds. If cells may rest, legs of no
@@ -35,12 +37,15 @@ struct AdvanceCall {
   Index steps = 0;
   Opening opening = Opening::kNone;
   Index reach = 1;
+  Index period = 0;  // the steps between reviews, if there are any
 };
 
 struct Schedule {
   // In cells. No change travels further in a leg of several steps, nor does a cut unless it jumps.
   Index stride = 0;
-  std::function<Course(const AdvanceCall&)> course;
+  std::function<Course(const AdvanceCall&)> without_reviews;
+
+  Course course(const AdvanceCall& call) const;
 };
 
 Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options);

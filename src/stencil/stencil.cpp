@@ -11,6 +11,7 @@
 #include "stencil/inheritance.hpp"
 #include "stencil/likeness.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
+#include "stencil/outlook.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -21,6 +22,7 @@ constexpr Index kMostReach = 1024;
 // The bits of a state that 0.3.0 declared as a bool, and so left without the second.
 constexpr std::byte kHasAdvanced{1};
 constexpr std::byte kIsAfter03{2};
+constexpr std::byte kWasEnded{4};  // by the last review
 
 // The copy of keep().
 class Spare : public core::Keepsake {
@@ -36,49 +38,19 @@ Teams teams_of(core::Worker& worker, std::vector<int> seat_starts, bool threads)
           threads};
 }
 
-// As polder::Loop, which needs a source_location.
+// As polder::Loop, which needs a source_location. The body returns whether to go on.
 template <class Body>
 void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
-  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
-       at = worker.end_superstep(at.step, core::Ending::kNext)) {
+  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};) {
+    bool goes_on = false;
     try {
-      body(at);
+      goes_on = body(at);
     } catch (...) {
       worker.abandon(at.step);
       throw;
     }
+    at = worker.end_superstep(at.step, goes_on ? core::Ending::kNext : core::Ending::kJump);
   }
-}
-
-// Whether teams may run on from that superstep into the next. Now and then they may not, so that
-// the cuts can jump. Callbacks that count must say how far they have settled.
-bool runs_on(const Course& course, Index superstep, const core::RawRules& rules) {
-  constexpr Index kSuperstepsBetweenJumps = 32;
-  const bool may_count = rules.prepare || rules.watch || rules.settle || rules.has_checked_views;
-  return (rules.settle_before || !may_count) && superstep >= 0 &&
-         superstep + 1 < course.supersteps && (superstep + 1) % kSuperstepsBetweenJumps != 0 &&
-         course.legs_of(superstep).front().steps > 0;
-}
-
-// Of a superstep's legs, and of the kMostLegsAhead after them. A cut may jump where nobody can have
-// run ahead. Of the next advance it is only known that it starts so.
-std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach,
-                                     const core::RawRules& rules) {
-  using Motion = Prospect::Motion;
-  const std::size_t count = course.legs_of(superstep).size() + PlannerTree::kMostLegsAhead;
-  std::vector<Prospect> prospects;
-  for (; superstep < course.supersteps && prospects.size() < count; ++superstep) {
-    const std::vector<Leg> legs = course.legs_of(superstep);
-    const bool starts_flat = !runs_on(course, superstep - 1, rules);
-    for (const Leg& leg : legs) {
-      const bool is_flat = starts_flat && leg.first == legs.front().first;
-      prospects.push_back({is_flat ? Motion::kJump : Motion::kCreep, leg.steps * reach});
-    }
-  }
-  const Index travel = prospects.back().travel;
-  prospects.push_back({Motion::kJump, travel});
-  prospects.resize(count, {Motion::kCreep, travel});
-  return prospects;
 }
 
 class Stencil : public core::Stencil,
@@ -167,6 +139,7 @@ class Stencil : public core::Stencil,
   }
 
   core::RawSlice own(core::StepId step) override {
+    require_one_step("own()");
     take_inheritance();
     const bool counts = worker_.view_keepsake(step);
     const bool is_first = std::exchange(owned_in_, step) != step;
@@ -184,67 +157,62 @@ class Stencil : public core::Stencil,
     return slice;
   }
 
-  void advance(Index steps, const core::RawRules& rules, core::Site site) override {
-    if (steps < 0 || !rules.kernel ||
-        static_cast<bool>(rules.watches) != static_cast<bool>(rules.watch)) {
-      worker_.fail(
-          "advance() needs no fewer than 0 steps, a kernel, and `watch` and `watches` together or "
-          "neither");
-    }
-    if (std::ranges::count(fields_, core::FieldKind::kStepped, &core::FieldSpec::kind) == 0) {
-      worker_.fail("advance() needs a field to step");
-    }
-    if (rules.settle && rules.settle_before) {
-      worker_.fail("advance() takes either `settle` or `settle_before`, but not both");
-    }
-    if (rules.reach < 0 || rules.reach > std::max(grid_.reach, kMostReachOfRules)) {
-      worker_.fail(
-          fmt::format("the reach of an advance's rules must be from 0 to {}. Declare a "
-                      "greater one with the stencil",
-                      kMostReachOfRules));
-    }
+  Index advance(Index steps, const core::RawRules& rules, core::Site site) override {
+    check(steps, rules);
     take_inheritance();
     const std::byte history = worker_.get_state({}, history_).front();
     const bool is_after_0_3 = (history & kIsAfter03) != std::byte{};
     const Opening opening = rules.rests ? Opening::kByWorkAndSpeed : Opening::kBySpeed;
     const AdvanceCall call{steps,
                            (history & kHasAdvanced) == std::byte{} ? opening : Opening::kNone,
-                           std::max(rules.reach, grid_.reach)};
+                           std::max(rules.reach, grid_.reach), rules.period};
     const std::string name = site_of_advance(call, is_after_0_3, site.file);
     site.file = name;
     const Course course = schedule(!is_after_0_3).course(call);
     bool has_new_rules = true;
     const bool is_open = options_.access == Access::kOpen;
     worker_.set_advancing(true);
+    may_be_ahead_ = may_run_on(rules) || rules.review;
+    const std::byte advanced = (history & kIsAfter03) | kHasAdvanced;
+    const Grid grid{grid_.bounds, grid_.first_axis, call.reach};
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
       if (is_open && at.number == 0) worker_.fence_fields(at.step);
-      count_in_pod(site);
+      const bool is_review = course.is_review(at.number);
+      if (!is_review) count_in_pod(site);
       worker_.view_keepsake(at.step);
-      worker_.set_state(at.step, history_, core::bytes_of(history | kHasAdvanced), false);
+      worker_.set_state(at.step, history_, core::bytes_of(advanced), false);
       if (owner() && std::exchange(has_new_rules, false)) owner()->forget_rest();
+      const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
-        take(at, {at.step,
-                  rules,
-                  {grid_.bounds, grid_.first_axis, call.reach},
-                  course.legs_of(at.number),
-                  prospects_from(course, at.number, call.reach, rules),
-                  runs_on(course, at.number, rules) ? course.legs_of(at.number + 1)
-                                                    : std::vector<Leg>{}});
+        packer_ = {};  // which holds the last save
+        const Outlook outlook = outlook_from(course, at.number, call.reach, may_run_on(rules));
+        const CellOwner::Stint stint{at.step,           rules, grid, legs, outlook.prospects,
+                                     outlook.later_legs};
+        if (!is_review) return take(at, stint);
+        if (!review(at, stint))
+          worker_.set_state(at.step, history_, core::bytes_of(advanced | kWasEnded), false);
       });
-      if (is_open && at.number + 1 == course.supersteps) worker_.fence_fields(at.step);
+      const bool goes_on = !is_review || worker_.get_state(at.step, history_).front() == advanced;
+      if (!goes_on) steps = legs.back().end();
+      if (is_open && (!goes_on || at.number + 1 == course.supersteps))
+        worker_.fence_fields(at.step);
+      return goes_on;
     });
+    may_be_ahead_ = false;
     worker_.set_advancing(false);
+    return steps;
   }
 
   void keep(core::StepId step) override {
     take_inheritance();
     if (!worker_.view_keepsake(step)) return;
-    cells();
+    if (owner()) owner()->lay_out();
     spare_->bytes.clear();
     for (const Bytes part : save()) spare_->bytes += chars_in(part);
   }
 
   void revert(core::StepId step) override {
+    require_one_step("revert()");
     take_inheritance();
     owned_in_ = {};
     if (!worker_.view_keepsake(step)) return;
@@ -285,6 +253,38 @@ class Stencil : public core::Stencil,
   }
 
  private:
+  void check(Index steps, const core::RawRules& rules) const {
+    if (steps < 0 || !rules.kernel ||
+        static_cast<bool>(rules.watches) != static_cast<bool>(rules.watch)) {
+      worker_.fail(
+          "advance() needs no fewer than 0 steps, a kernel, and `watch` and `watches` together or "
+          "neither");
+    }
+    if (std::ranges::count(fields_, core::FieldKind::kStepped, &core::FieldSpec::kind) == 0) {
+      worker_.fail("advance() needs a field to step");
+    }
+    if (rules.settle && rules.settle_before) {
+      worker_.fail("advance() takes either `settle` or `settle_before`, but not both");
+    }
+    if (rules.reach < 0 || rules.reach > std::max(grid_.reach, kMostReachOfRules)) {
+      worker_.fail(
+          fmt::format("the reach of an advance's rules must be from 0 to {}. Declare a "
+                      "greater one with the stencil",
+                      kMostReachOfRules));
+    }
+    if (rules.period < 0 || (rules.period > 0) != static_cast<bool>(rules.review) ||
+        (rules.survey && !rules.review)) {
+      worker_.fail(
+          "advance() needs a positive `period` and a `review` together, also for a `survey`");
+    }
+  }
+
+  // Cells that have run ahead are of many steps.
+  void require_one_step(std::string_view call) const {
+    if (may_be_ahead_)
+      worker_.fail(fmt::format("{} must wait until the advance() has ended", call));
+  }
+
   void refusing(const std::function<void()>& work) try { work(); } catch (const UsageError& error) {
     worker_.fail(error.what());
   }
@@ -362,6 +362,16 @@ class Stencil : public core::Stencil,
     if (!holders().is_captain(worker_.rank())) owner_.reset();
   }
 
+  // Returns whether the advance goes on.
+  bool review(core::Iteration at, const CellOwner::Stint& stint) {
+    const Index end = stint.legs.front().first;
+    if (stint.rules.survey) stint.rules.survey(at, end);
+    owner() ? owner()->wait_for_review(stint) : pass_alone(at.step);
+    const bool goes_on = stint.rules.review(at, end);
+    if (!goes_on && owner()) owner()->turn_back();
+    return goes_on;
+  }
+
   void take_or_pass(const CellOwner::Stint& stint) {
     if (owner()) return owner()->take(stint);
     for (std::size_t leg = 0; leg < stint.legs.size(); ++leg) pass_alone(stint.step);
@@ -401,7 +411,10 @@ class Stencil : public core::Stencil,
   void count_in_pod(core::Site site) {
     const int pod_level = static_cast<int>(worker_.shape().size()) - 1;
     if (pod_level > 0)
-      run_loop(worker_, pod_level, 1, site, [&](core::Iteration at) { pass_alone(at.step); });
+      run_loop(worker_, pod_level, 1, site, [&](core::Iteration at) {
+        pass_alone(at.step);
+        return true;
+      });
   }
 
   core::Worker& worker_;
@@ -425,6 +438,7 @@ class Stencil : public core::Stencil,
   std::map<std::size_t, core::ArrayId> arrays_;  // by field
   bool is_inherited_ = false;
   bool is_in_use_ = false;
+  bool may_be_ahead_ = false;  // in this advance
   std::unique_ptr<CellOwner> owner_;
   core::StepId owned_in_{};
   std::weak_ptr<Likeness> likeness_;  // which the worker holds while that superstep may leave

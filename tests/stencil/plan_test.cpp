@@ -224,7 +224,8 @@ TEST(Schedule, TakesEveryStepOnceInLegsWithinTheStride) {
                                      {1},
                                      {300, Opening::kNone, 24},
                                      {9001, Opening::kByWorkAndSpeed},
-                                     {9001, Opening::kBySpeed, 3}}) {
+                                     {9001, Opening::kBySpeed, 3},
+                                     {9001, Opening::kByWorkAndSpeed, 1, 700}}) {
         const Course course = schedule.course(call);
         Index taken = 0;
         for (Index superstep = 0; superstep < course.supersteps; ++superstep) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -32,6 +33,7 @@ struct Blots {
   bool starts_blank = false;
   bool runs_on = true;            // into the next superstep
   bool reaches_by_rules = false;  // while the stencil declares 1
+  bool is_ended_by_review = false;
 
   Word ground(const Point3& point) const {
     return grid.contains(point) ? hash_of(point, 1) | 1 : 7;
@@ -112,7 +114,7 @@ class Divided {
       for (const Step& step : job_.once()) stencil_.keep(step);
       stencil_.advance(steps / 2, rules(first + 1, false));  // a wrong turn
       for (const Step& step : job_.once()) stencil_.revert(step);
-      stencil_.advance(steps, rules(first, true));
+      advance(first, steps);
       for (const Step& step : job_.once())
         boxes.insert(describe(core::widen(stencil_.own(step).box()), N));
       first += steps;
@@ -140,6 +142,17 @@ class Divided {
     } else {
       return cells(point[0], point[1], point[2]);
     }
+  }
+
+  void advance(Index first, Index steps) {
+    Rules<N> counting = rules(first, true);
+    if (blots_.is_ended_by_review && steps > 0) {
+      counting.period = steps / std::gcd(steps, 6);
+      counting.review = [=](const Step&, Index end) { return end < steps; };
+    }
+    EXPECT_EQ(stencil_.advance(counting.review ? 3 * steps : steps, counting), steps);
+    prepared_.clear();
+    unsettled_.clear();
   }
 
   void step(const Slice<N>& slice, Index first) const {
@@ -174,7 +187,7 @@ class Divided {
         .prepare =
             [=, this](const Box<N>& cells, Index from, Index to) {
               for (Index step = from; step < to; ++step) {
-                EXPECT_TRUE(prepared_.emplace(step, cells).second);
+                EXPECT_TRUE(prepared_.insert_or_assign(step, cells).second || blots_.runs_on);
               }
               std::vector<Box<N>> stirred;
               for (const auto& [step, point] : blots_.stirs) {
@@ -248,6 +261,7 @@ class SameBits : public ::testing::TestWithParam<int> {
     }
     blots.runs_on = GetParam() % 3 > 0;
     blots.reaches_by_rules = GetParam() % 2 > 0;
+    blots.is_ended_by_review = GetParam() % 5 > 2;
     return blots;
   }
 

@@ -1,0 +1,64 @@
+#include "stencil/outlook.hpp"
+
+namespace polder::stencil {
+namespace {
+
+using Motion = Prospect::Motion;
+
+// Now and then no team runs on, so that the cuts can jump.
+constexpr Index kSuperstepsBetweenJumps = 32;
+
+Index next_with_legs(const Course& course, Index superstep) {
+  return superstep + (superstep + 1 < course.supersteps && course.is_review(superstep + 1) ? 2 : 1);
+}
+
+bool runs_on(const Course& course, Index superstep) {
+  const Index next = next_with_legs(course, superstep);
+  return next < course.supersteps && course.legs_of(superstep).front().steps > 0 &&
+         superstep / kSuperstepsBetweenJumps == next / kSuperstepsBetweenJumps;
+}
+
+// A cut may jump only where nobody can have run ahead. Of the next advance it is only known that it
+// starts so, and it may start after any review.
+std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach,
+                                     bool may_run_on) {
+  const std::size_t count = course.legs_of(superstep).size() + PlannerTree::kMostLegsAhead;
+  std::vector<Prospect> prospects;
+  Motion motion = Motion::kCreep;
+  for (bool is_certain = true; superstep < course.supersteps && prospects.size() < count;) {
+    for (const Leg& leg : course.legs_of(superstep)) {
+      prospects.push_back({leg.steps == 0 ? Motion::kJump : motion, leg.steps * reach});
+      motion = Motion::kCreep;
+    }
+    if (is_certain && !(may_run_on && runs_on(course, superstep))) motion = Motion::kJump;
+    const Index next = next_with_legs(course, superstep);
+    is_certain = is_certain && next == superstep + 1;
+    superstep = next;
+  }
+  const Index travel = prospects.back().travel;
+  prospects.push_back({motion, travel});
+  prospects.resize(count, {Motion::kCreep, travel});
+  return prospects;
+}
+
+}  // namespace
+
+bool may_run_on(const core::RawRules& rules) {
+  return rules.settle_before ||
+         !(rules.prepare || rules.watch || rules.settle || rules.has_checked_views);
+}
+
+Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on) {
+  Outlook outlook;
+  if (course.is_review(superstep)) {
+    --superstep;
+  } else {
+    outlook.prospects = prospects_from(course, superstep, reach, may_run_on);
+  }
+  if (may_run_on && runs_on(course, superstep)) {
+    outlook.later_legs = course.legs_of(next_with_legs(course, superstep));
+  }
+  return outlook;
+}
+
+}  // namespace polder::stencil

@@ -1,5 +1,7 @@
 # Moving a stencil's cuts
 
+[Running ahead](stencil-running-ahead.md) has since replaced this design.
+
 Sizes and machines are as in [stencil-tiling.md](stencil-tiling.md).
 
 ## The problem

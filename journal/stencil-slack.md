@@ -1,5 +1,7 @@
 # More slack for a stencil: the deferred heart
 
+[Running ahead](stencil-running-ahead.md) has since replaced this design.
+
 Sizes and machines are as in [stencil-tiling.md](stencil-tiling.md). **It was built, measured and removed.** It is in `b43f94c` to `a637c34`, and `4a0860d` took it out.
 
 ## The problem

@@ -1,0 +1,101 @@
+# Running ahead, and planners in a tree
+
+This replaces the single leg of slack in [tiling](stencil-tiling.md) and the census in [moving cuts](stencil-balance.md).
+
+## The problem
+
+On 448 one-core machines a cell took from 3.1 to 8.7 ns, by machine and by moment. The median machine waited for over a third of the time, and we had 44% of the roofline.
+A machine had slack for under one leg, and the cuts followed it four or five long legs later. [The deferred heart](stencil-slack.md) had added half a leg, and gained nothing.
+
+Every machine also did work for each other one. It heard all reports, placed all cuts (a projected 11 to 190 ms for a census, in fleets of a thousand to 4,096), tried every box as a partner in each leg,
+and saved all cuts.
+
+## Two rigs
+
+Neither gives a forecast's speed. Both give the share of the played cores' arithmetic that a run has used.
+
+- `bench-uneven` runs real agents and the real library, protected. Its kernel sleeps for as long as a played core would take. A core takes 3 to 5.3 ns a cell, and 1.7 times that
+  for half of the time, in spells of 2 s. The fleet has 1.14 pauses a second. With 48 boxes of 765 cells square, the old library waited for about a third of the time, as it had on the real machines.
+- A model in virtual time drove the real planners, schedule and `next_growth`, with volumes in place of cells. It was within 3 points of the first rig in both cases that we compared. It was not kept.
+
+Neither plays cores that share hardware, where a thread that waits lends its time to its sibling. The deferred heart's model was too hopeful, perhaps for that reason.
+The rig's pauses stop the kernel and not the agent, and its halos are nearly empty. **None of this has run on a real fleet yet.**
+
+    polder run --shape 8x6 --local 48 --dead-after 10 -- bench-uneven --seed 101
+
+| seed | 1 | 101 | 102 | 103 |
+|---|---|---|---|---|
+| the census | 63.3% | 59.6% | 60.2% | 59.9% |
+| now | 88.1% | 87.8% | 86.5% | 83.3% |
+
+The constants were chosen on the model's seeds 1 to 4.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Many tiles for each machine, which neighbours take from each other | Not built. `own` gives one box, and cannot communicate, so tiles would have to go home at the end of every advance |
+| Longer legs | The slack peaks at 1/18 of a box's side, in steps, and the cuts follow later still |
+| Short legs, running ahead within a superstep only | Built first. It changes no callback's meaning. But all that was gained is lost at each superstep's end: 70.6% on the rig |
+| The same, with supersteps of 4 s | 86.5% in the model. A crash would cost several of them |
+| Stop running ahead only where a save is due | Not built. A worker would need notice of each save, and frequent saves would bring the loss back |
+| **Short legs, running ahead past saves** | Chosen: 88.1% |
+
+A machine that waits steps the pyramids of later legs, on cells that it is sure to keep. That is up to a sixth of its side, in steps. Before it takes a cell past a superstep's end, it copies it.
+A save reads those cells from the copy, so saves, footprints and packets never depend on timing, and nothing of it is observed or replayed.
+The price is up to one more copy of the fields and records, and `settle_before`: a program that counts must keep its counts by step.
+
+Our first wrong guess was that the end of a superstep would cost about 5%, since its waits are local. The model showed 20 of the 24 points of waiting in the last three of eight legs.
+
+## What each part gains
+
+In the model, with 48 machines. The first group has supersteps of 12 s, so that their ends hardly count.
+
+| | share |
+|---|---|
+| short legs and the planners, with no running ahead | 70.1% |
+| running ahead by at most 4 legs; 8; any number | 85.0%; 88.3%; 89.0% |
+| more work for each leg that a machine is ahead: none; 4%; 8%; 12% | 85.8%; 89.8%; 89.0%; 87.0% |
+| the recent speed alone, in place of the lower of that and the lasting one | 87.0% |
+| if nobody had to wait for a planner | 88.6% |
+| no pauses; no changes of speed | 90.0%; 96.6% |
+
+| past supersteps' ends | 48 machines | 448 | 48, with boxes of 2,450 and 0.4 of the time for a cell |
+|---|---|---|---|
+| supersteps of at most 1 s | 90.5% | 86.2% | 91.7% |
+| 0.6 s | 90.1% | 86.0% | 85.5% |
+| 0.3 s | 84.5% | 81.5% | 79.5% |
+
+So feedback on the lead, which gained 1% under the census, now gains 4 points, and needs no clocks. With boxes of 765 and 0.4 of the time for a cell, the share is 81%: the slack is then shorter than a pause.
+
+## The planners
+
+A planner cuts its own box among about 16 children, and learns its neighbours' cuts from its partners in the same tier. A machine is told only its next box and its partners'.
+All notes ride on the exchanges, one hop in a leg. That delay is harmless higher up, since the speed of 16 or 256 machines together changes slowly.
+
+While machines run ahead, a cut moves at most a twelfth of a box in a leg. In every 32nd superstep, and at the start of an advance, it may go anywhere or turn.
+A stride of an eighth gave 87.9%, a twelfth 89.9% and a 48th 89.0%.
+
+Each worker still computes the equal cuts of the whole fleet, a few times as it starts.
+
+## Barriers between advances
+
+The flood reviews its time step every 32 to 1,024 steps, between two advances. That is a superstep's end through which nobody runs ahead, and a flat barrier too.
+`Rules::review` takes the collective inside one advance. On the rig, with 4,096 steps and one run each:
+
+| a collective every | the census | now, between advances | now, as a review |
+|---|---|---|---|
+| 128 steps | 53.4% | 56.0% | 70.4% |
+| 1,024 steps | 55.5% | 76.6% | 81.2% |
+
+The flood does not use reviews yet. Its clock would have to choose a period's step one period earlier.
+
+## What it does not mend
+
+- **`--exchange-every 500`.** In the model with boxes of 2,450, it gives 76% where the default gives 96%. Speeds change within a leg, and the cuts follow four legs later.
+  Following only a minute's mean speed gave 81%. Machines would need short legs within their pod.
+- **Memory.** Nine machines with 172 MiB of fields peaked at 1,129 MiB with their agents and saves, and at 1,439 before, in one run each. Two buffers and the copy are already three times the fields.
+- **Bytes.** Shorter legs send as many in a step as long ones did.
+
+We feared that running ahead in thin rings would slow the kernel. On four machines of one busy core each, `wet` took 8.7 to 9.3 ns a cell for 9.3 to 9.6 before,
+`basin` 7.6 to 8.0 for 7.1 to 7.9, and `heat3d` 0.55 for 0.56 to 0.58. That is one run each, and within the noise.

@@ -267,11 +267,11 @@ const Version* Hub::find(const Lookup& lookup) const {
 }
 
 // A replay may read what the first run did not. Its pod-mates would then reveal that, but here they
-// are not replayed with it.
+// are not replayed with it. A stencil's legs change no array, so they go by the save that follows.
 Version Hub::saved(const Lookup& lookup) const {
   const auto& saves = workers[index(lookup.owner)].saves;
-  const auto save = std::ranges::find(saves, lookup.round, [&](const from_worker::Saved& one) {
-    return one.position[lookup.level].passed;
+  const auto save = std::ranges::find_if(saves, [&](const from_worker::Saved& one) {
+    return one.position[lookup.level].passed >= lookup.round;
   });
   return {saves.at(save - saves.begin()).state.at(lookup.space)};
 }

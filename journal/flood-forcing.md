@@ -12,6 +12,8 @@ new functions, over those in the kernel and the peaks of the same run.
 
 ## One index for boxes and pixels
 
+Grids have since left this index: see [flood-loading.md](flood-loading.md#rain).
+
 Columns are cut into strips of 128, and each strip into bands of rows that are alike. A box of cells fills one line with what a row gets,
 adds it to all rows, and fills a strip's part again only where a band begins. A patch's depth in a step is two multiplications, since
 all rates are steady through a *spell*, which is made again only when some rate changes. The arithmetic is the old one, so no digest changed.

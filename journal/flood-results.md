@@ -28,6 +28,7 @@ Rank 0 makes a hidden folder with a random name, and the others look for it. If 
 and rank 0 fetches and writes the packed blocks. `--collect` sends everything to one host anyway.
 
 Pieces, summaries and bodies first travelled in open arrays. [daily-cycle.md](daily-cycle.md) says why they are now swapped.
+[flood-gathering.md](flood-gathering.md) has their way through the pods, and [flood-loading.md](flood-loading.md) later timings.
 
 ## Crashes
 

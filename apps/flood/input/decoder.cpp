@@ -76,6 +76,7 @@ Decoder::Decoder(const RasterFile& file, const StoredBand& band, const Mosaic& m
       blocks_(std::move(blocks)),
       values_(*band.dataset->GetRasterBand(1)) {
   if (band.valid) return;
+  const std::scoped_lock turn(*band.turn);
   int has_nodata = 0;
   const double nodata = values_.GetNoDataValue(&has_nodata);
   if (has_nodata != 0) nodata_ = as_cell(values_.GetRasterDataType(), nodata);
@@ -93,6 +94,7 @@ Decoder::Values Decoder::decode(const Window& stored) {
   if (band_.chunks) band_.chunks->require(stored);
   std::optional<Values> plain = from_tiles(stored);
   Values values = plain ? std::move(*plain) : through_gdal(stored);
+  if (band_.valid) band_.valid->apply(values);
   for (const double mark : file_.nodata.value_or(std::vector<double>())) {
     const auto is_mark = [&](double value) {
       return std::abs(value - mark) <= 2e-7 * std::abs(mark);
@@ -103,6 +105,7 @@ Decoder::Values Decoder::decode(const Window& stored) {
 }
 
 Decoder::Values Decoder::through_gdal(const Window& stored) {
+  const std::scoped_lock turn(*band_.turn);
   if (!cover_) cover_ = band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr;
   Values values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
   const auto blank_where_zero = [&](GDALRasterBand& mask) {
@@ -111,10 +114,8 @@ Decoder::Values Decoder::through_gdal(const Window& stored) {
       if (!(valid[cell] > 0)) values[cell] = kMissing;
     }
   };
-  if (band_.valid) {
-    band_.valid->apply(values);
-  } else if (values_.GetMaskFlags() != GMF_ALL_VALID &&
-             !(has_plain_mask_ && nodata_ && blank(values, *nodata_))) {
+  if (!band_.valid && values_.GetMaskFlags() != GMF_ALL_VALID &&
+      !(has_plain_mask_ && nodata_ && blank(values, *nodata_))) {
     blank_where_zero(*values_.GetMaskBand());
   }
   if (!band_.valid && has_signed_bytes(*band_.dataset)) {

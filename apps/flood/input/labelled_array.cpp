@@ -239,7 +239,8 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                   .hidden_units = {attribute(*array_, "Units"), attribute(*array_, "UNITS")},
                   .array_name = array_->GetName(),
                   .transposed = x_ < y_,
-                  .index = index};
+                  .index = index,
+                  .turn = turn_};
   if (fs::is_directory(store_)) {
     const bool is_array = fs::exists(store_ / ".zarray");
     band.chunks.emplace(is_array ? store_ : fs::path(store_).concat(array_->GetFullName()), place,

@@ -35,6 +35,7 @@ class LabelledArray {
   std::array<double, 6> transform_{};
   std::string axis_unit_;
   OGRSpatialReference crs_;
+  std::shared_ptr<std::mutex> turn_ = std::make_shared<std::mutex>();
 };
 
 // Empty if there is none.

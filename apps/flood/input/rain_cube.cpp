@@ -198,14 +198,17 @@ class RainCube {
     refuse_value(period, pixel, value, rate);
   }
 
-  // All grids share one array of GDAL's, which only one thread at a time may use.
   std::vector<double> decode(Index index, const Window& window) const {
-    const std::scoped_lock lock(mutex_);
-    if (open_.size() > kMostOpenGrids) open_.clear();
-    if (!open_.contains(index))
-      open_.try_emplace(index, file_.raster, Raster::Holds::kRates,
-                        cube_.band(axis_.dimension, index));
-    return open_.at(index).read(window);
+    std::unique_lock turn(*first_.band().turn);
+    if (open_.size() > kMostOpenGrids)
+      std::erase_if(open_, [](const auto& one) { return one.second.use_count() <= 1; });
+    std::shared_ptr<const Raster>& open = open_[index];
+    if (!open)
+      open = std::make_shared<Raster>(file_.raster, Raster::Holds::kRates,
+                                      cube_.band(axis_.dimension, index));
+    const std::shared_ptr<const Raster> grid = open;
+    turn.unlock();
+    return grid->read(window);
   }
 
   // NaN in a gap.
@@ -266,8 +269,7 @@ class RainCube {
   RainUnit unit_;
   std::vector<RainPeriod> periods_;
   Raster first_;
-  mutable std::mutex mutex_;
-  mutable std::map<Index, Raster> open_;
+  mutable std::map<Index, std::shared_ptr<const Raster>> open_;
 };
 
 }  // namespace

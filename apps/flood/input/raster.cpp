@@ -65,7 +65,6 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       scale_(band_.valid ? band_.valid->scale() : values_.GetScale()),
       offset_(band_.valid ? band_.valid->offset() : values_.GetOffset()),
       mosaic_(*band_.dataset),
-      decoder_(file_, band_, mosaic_, blocks_),
       takes_turns_(band.has_value() || !suits_threads(band_)) {
   // Listing them would look for each tile.
   if (mosaic_.tiles().size() <= kMostFilesAtOnce) declare_files_of(*band_.dataset);
@@ -157,18 +156,17 @@ bool Raster::may_be_mark(double value) const {
 }
 
 std::vector<double> Raster::fetch(const Window& stored) const {
-  if (!takes_turns_) return own_decoder().fetch(stored);
-  const std::scoped_lock lock(mutex_);
-  return decoder_.fetch(stored);
+  return own_decoder().fetch(stored);
 }
 
 Decoder& Raster::own_decoder() const {
-  if (std::this_thread::get_id() == opener_) return decoder_;
   std::unique_lock lock(mutex_);
   Reader& reader = readers_[std::this_thread::get_id()];
   if (reader.decoder) return *reader.decoder;
+  if (takes_turns_ || std::this_thread::get_id() == opener_)
+    return reader.decoder.emplace(file_, band_, mosaic_, blocks_);
   make_room_for_readers(readers_.size() + 1);
-  if (band_.array_name.empty()) lock.unlock();  // an array asks UDUNITS, which has no lock
+  lock.unlock();
   reader.band = band_.array_name.empty() ? open_dataset(file_) : open_band(file_);
   if (doubts_zero()) reader.band.valid->keep_zero();
   return reader.decoder.emplace(file_, reader.band, mosaic_, blocks_);

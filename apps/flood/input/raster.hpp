@@ -76,10 +76,9 @@ class Raster {
     StoredBand band;
     std::optional<Decoder> decoder;
   };
-  mutable Decoder decoder_;
   const std::thread::id opener_ = std::this_thread::get_id();
   bool takes_turns_;
-  mutable std::mutex mutex_;  // for those turns, the mosaic and this map
+  mutable std::mutex mutex_;  // for the mosaic and this map
   mutable std::map<std::thread::id, Reader> readers_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ struct StoredBand {
   bool transposed = false;                // the array, but not the dataset, has x before y
   Index index = 0;                        // among the array's grids
   std::optional<ZarrChunks> chunks;
+  // Only one thread at a time may use the dataset, or any of an array's grids.
+  std::shared_ptr<std::mutex> turn = std::make_shared<std::mutex>();
 };
 
 // Throws InputError.

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <memory>
+#include <mutex>
 #include <regex>
 #include <span>
 
@@ -23,6 +24,8 @@ using Unit = std::unique_ptr<ut_unit, decltype(&ut_free)>;
 
 constexpr std::size_t kMostWordsInUnit = 4;
 constexpr std::size_t kMostLetters = 1000;  // std::regex recurses for each
+
+std::mutex udunits;  // its parser has global state, and any thread may open a mosaic's tile
 
 struct Respelling {
   std::regex pattern;
@@ -83,6 +86,7 @@ Unit parse(const std::string& text) {
 }
 
 std::optional<double> size_as_spelt(const std::string& text, const Measure& measure) {
+  const std::scoped_lock lock(udunits);
   if (text == measure.unit) return 1;
   const Unit unit = parse(text);
   if (!unit) return std::nullopt;
@@ -178,6 +182,7 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
 }
 
 std::optional<double> epoch_of(const std::string& text) {
+  const std::scoped_lock lock(udunits);
   // UDUNITS would take an offset right after the date for the time of day.
   static const std::regex no_clock(R"(^( *\d+-\d+-\d+) *([-+]\d))");
   const Unit unit =

@@ -93,6 +93,9 @@ The first seal was the inode, size and time of modification, with the first 64 K
 | the time of change, which no tool can set, after waiting until the folder's clock has moved on | 20 ms for each superstep that writes a file, and 2 s where stamps count whole seconds. |
 | **whichever is quicker, at 1 ns a byte** | Chosen. A file that was only linked is never read. |
 
+With a file of 21 MB, one of 20 runs under load still gave status 0. We found one way to that: an update compared the seal with the stamp of its listing, but read the bytes later,
+so a tool's write in between passed as sealed. It now takes the stamp again after reading.
+
 A folder that is renamed outside the collected one was not sealed, because it may be vast. Now the collected folder is listed instead, and whatever leads into the renamed one is sealed.
 
 ### The launcher's own folder

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "agent/results/block_reader.hpp"
 #include "agent/results/books.hpp"
 #include "cli/remote/results/file_receiver.hpp"
 #include "cli/remote/results/file_sender.hpp"
@@ -158,6 +159,23 @@ TEST_F(CollectTest, ARivalThatTurnsOutToBeEarlierGivesTheNameBack) {
   collect();
   EXPECT_EQ(read_file(here_ / "file"), "last");
   EXPECT_THAT(collected(), ElementsAre("file"));
+}
+
+TEST_F(CollectTest, AWriteBetweenTheListingAndTheReadingBreaksALargeFilesSeal) {
+  const fs::path file = there_ / "file";
+  write(file, "");
+  fs::resize_file(file, 21'000'000);
+  results::Batch batch;
+  batch.add(fs::canonical(file), {});
+  seal(batch, site_of(order_));
+  const FileStamp listed = stamp_of(file).value();
+  const auto is_sealed = [&] {
+    return results::is_sealed_by(file, listed, results::digest_of_start(file, listed.size).value(),
+                                 batch.notices.begin()->second.seals);
+  };
+  EXPECT_TRUE(is_sealed());
+  std::fstream(file) << 'y';
+  EXPECT_FALSE(is_sealed());
 }
 
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {

@@ -124,8 +124,8 @@ void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
                                !precedes(old->place, notice->place);
     entry.place = notice->place;
     entry.is_sealed = was_explained || !notice->seals.empty();
-    is_explained =
-        was_explained || !entry.is_sealed || is_sealed_by(file.stamp, entry.digest, notice->seals);
+    is_explained = was_explained || !entry.is_sealed ||
+                   is_sealed_by(file.real, file.stamp, entry.digest, notice->seals);
   } else if (old && (is_as_entered || is_late || old->place.run == manifest_.run)) {
     entry.place = old->place;
     entry.is_sealed = old->is_sealed;

@@ -79,8 +79,11 @@ Digest seal_of(const FileStamp& stamp, const Digest& digest) {
   return seal_with(stamp, stamp.modified, digest);
 }
 
-bool is_sealed_by(const FileStamp& stamp, const Digest& digest, const Seals& seals) {
-  return seals.contains(seal_of(stamp, digest)) || seals.contains(seal_by_stamp(stamp));
+// Only a stamp from after the reading vouches for what was read.
+bool is_sealed_by(const std::filesystem::path& path, const FileStamp& stamp, const Digest& digest,
+                  const Seals& seals) {
+  return seals.contains(seal_of(stamp, digest)) ||
+         seals.contains(seal_by_stamp(stamp_of(path).value_or(FileStamp())));
 }
 
 }  // namespace polder::results

@@ -18,8 +18,9 @@ using Seals = std::set<Digest>;
 // after the return breaks the file's seal.
 void seal(Batch& batch, const Site& site);
 
-// `digest` is of all the file's bytes.
+// `digest` is of all the file's bytes, as they were read after `stamp` was taken.
 Digest seal_of(const FileStamp& stamp, const Digest& digest);
-bool is_sealed_by(const FileStamp& stamp, const Digest& digest, const Seals& seals);
+bool is_sealed_by(const std::filesystem::path& path, const FileStamp& stamp, const Digest& digest,
+                  const Seals& seals);
 
 }  // namespace polder::results

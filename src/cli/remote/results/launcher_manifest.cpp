@@ -176,7 +176,7 @@ void LauncherManifest::add_in_place(const std::string& name, const Notice& notic
     } else {
       version.place.is_open_ended =
           notice.left ? notice.left->is_file() && !slot.stamp.may_have_same_bytes(*notice.left)
-                      : !is_sealed_by(slot.stamp, version.digest, notice.seals);
+                      : !is_sealed_by(slot.path, slot.stamp, version.digest, notice.seals);
     }
     add(slot, version);
   });

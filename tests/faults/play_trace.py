@@ -41,9 +41,9 @@ class Player:
     def __init__(self, agents, hosts, sick_every):
         self._agents, self._hosts, self._sick_every = agents, hosts, sick_every
         self._nodes = {}
-        self._open = collections.Counter()  # faults, by host
+        self._open: collections.Counter[int] = collections.Counter()  # faults, by host
         self._sick = set()
-        self.played = collections.Counter()
+        self.played: collections.Counter[str] = collections.Counter()
 
     def play(self, event):
         host = self._nodes.setdefault(event["node_id"], len(self._nodes)) % self._hosts

@@ -85,7 +85,7 @@ def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(start_job, t
     agents.start(range(4))
     agents.up[0].wait_for_superstep(5)
 
-    def stall():
+    def stall() -> dict:
         agents.signal(1, signal.SIGSTOP)
         time.sleep(0.5)
         agents.signal(1, signal.SIGCONT)

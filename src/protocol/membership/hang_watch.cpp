@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kLookGap = 3 * kHeartbeat;
 constexpr int kFarLonger = 10;
 
+// In steps so coarse that a change is worth telling the whole job.
+void note_length(Duration stretch, Duration& longest) {
+  if (stretch < 1s) return;
+  const auto whole_seconds = static_cast<std::uint32_t>(stretch / 1s);
+  longest = std::max<Duration>(longest, 1s * std::bit_ceil(whole_seconds));
+}
+
 }  // namespace
 
 void HangWatch::think(bool has_the_pod_an_idle_seat) {
@@ -20,15 +27,20 @@ void HangWatch::think(bool has_the_pod_an_idle_seat) {
     has_an_idle_seat_ = has_an_idle_seat_ || !busy;
     const Stretch fresh{workers.spread().slowest.ordinal(), context_.now};
     Stretch& stretch = stretches_.try_emplace(seat, fresh).first->second;
+    // Loading may take minutes, and says nothing of a superstep.
+    JobDecisions& decisions = context_.decisions;
+    Duration& longest = stretch.is_the_start ? decisions.longest_start : decisions.longest_step;
     if (!busy || stretch.ordinal != fresh.ordinal) {
-      note_length(context_.now - std::exchange(stretch, fresh).began);
+      note_length(context_.now - stretch.began, longest);
+      stretch = {fresh.ordinal, context_.now,
+                 stretch.is_the_start && stretch.ordinal == fresh.ordinal};
       continue;
     }
     const Position& position = workers.position_of(*busy);
     const Duration awaited =
         stretch.awaited.held(context_.now, has_the_pod_an_idle_seat || is_anybody_beyond(position));
     const Duration peers_took = context_.now - stretch.began - awaited;
-    const Duration usual = std::max(peers_took, context_.decisions.longest_step);
+    const Duration usual = std::max({peers_took, longest, decisions.longest_step});
     if (awaited > std::max(*settings.hung_after, kFarLonger * usual))
       triage_.note_hang(*busy, position, awaited);
   }
@@ -59,14 +71,6 @@ bool HangWatch::is_anybody_beyond(const Position& position) const {
     const Position& fastest = pod.spread.fastest;
     return !fastest.levels.empty() && fastest[kJobLevel].sent > position[kJobLevel].sent;
   });
-}
-
-// In steps so coarse that a change is worth telling the whole job.
-void HangWatch::note_length(Duration stretch) {
-  if (stretch < 1s) return;
-  const auto whole_seconds = static_cast<std::uint32_t>(stretch / 1s);
-  Duration& longest = context_.decisions.longest_step;
-  longest = std::max<Duration>(longest, 1s * std::bit_ceil(whole_seconds));
 }
 
 }  // namespace polder

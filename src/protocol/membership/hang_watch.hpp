@@ -35,12 +35,12 @@ class HangWatch {
   struct Stretch {
     std::uint64_t ordinal = 0;
     Time began;
+    bool is_the_start = true;
     ConditionTimer awaited;
   };
 
   std::optional<Rank> find_busy_worker(Seat seat, const SeatWorkers& workers) const;
   bool is_anybody_beyond(const Position& position) const;
-  void note_length(Duration stretch);
 
   Context& context_;
   Triage& triage_;

@@ -28,6 +28,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
   longest_step = std::max(longest_step, other.longest_step);
   seat_save_bytes = std::max(seat_save_bytes, other.seat_save_bytes);
+  longest_start = std::max(longest_start, other.longest_start);
   is_origin_placed = is_origin_placed || other.is_origin_placed;
   undrained = std::max(undrained, other.undrained);
 }

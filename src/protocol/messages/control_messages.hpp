@@ -42,7 +42,8 @@ struct JobDecisions {
   NamedEntry shown_causes;    // the mark of that log, once this run has synced one
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
-  Duration longest_step{};  // for which a seat has computed between two rounds, rounded up
+  Duration longest_step{};   // for which a seat has computed between two rounds, rounded up
+  Duration longest_start{};  // the same, before its workers' first round
   std::uint64_t seat_save_bytes = 0;  // and about the largest save of a seat
 
   bool is_origin_placed = false;  // the seated machines need no spare's files of it
@@ -68,7 +69,7 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, voters, observes, shared, seat_memory_bytes, longest_step,
+                recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
                 printed_bytes, has_kept_lines, followed, heirs, shown_causes)
 };

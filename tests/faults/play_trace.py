@@ -3,7 +3,7 @@
     cd tests && python3 -m faults.play_trace fault_trace.json -- --synthetic wet --steps 900000
 
 The record is a list of events with `node_id`, `event_time` in days, `event_type` (`fault_start` or
-`fault_end`) and `fault_type`. Its nodes are dealt around the agents. A fault kills its agent, which
+`fault_end`) and `fault_type`. Each node stands for a random agent. A fault kills its agent, which
 is started again at the fault's end. Some faults kill the agent's workers again and again instead.
 """
 
@@ -12,6 +12,7 @@ import collections
 import contextlib
 import itertools
 import json
+import random
 import signal
 import sys
 import tempfile
@@ -40,13 +41,12 @@ def workers_of(agent):
 class Player:
     def __init__(self, agents, hosts, sick_every):
         self._agents, self._hosts, self._sick_every = agents, hosts, sick_every
-        self._nodes = {}
         self._open: collections.Counter[int] = collections.Counter()  # faults, by host
         self._sick = set()
         self.played: collections.Counter[str] = collections.Counter()
 
     def play(self, event):
-        host = self._nodes.setdefault(event["node_id"], len(self._nodes)) % self._hosts
+        host = random.Random(event["node_id"]).randrange(self._hosts)
         if event["event_type"] == "fault_start":
             self._begin(host)
         elif self._open[host]:

@@ -6,7 +6,7 @@ Runs that tested [the guarantees](../docs/guarantees.md), with their commits and
 
     python3 -m pytest -rP tests/faults/test_campaigns.py -k random --random-runs 50
     python3 -m pytest -rP tests/faults/test_campaigns.py -k soak --soak-crashes 512
-    python3 -m pytest -rP tests/faults/test_campaigns.py -k trace --fault-trace fault_trace.json
+    python3 -m pytest -rP tests/faults/test_campaigns.py -k trace --fault-trace fault_trace.json  # up to 0.3.0. Now tests/faults/play_trace.py
 
 Each figure is from one run of commit `d00a737` on a 32-core AMD EPYC host, which other work kept at a load
 of about 100. The times are therefore rough.

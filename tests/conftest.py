@@ -25,8 +25,6 @@ def pytest_addoption(parser):
     add("--timed-crashes", type=int, default=0, help="silent crashes of each kind to time")
     add("--crowd", action="store_true", help="also run 4,096 workers, which takes a large host")
     add("--fleet", type=int, default=0, help="machines to start, crash, stop and resume")
-    add("--fault-trace", type=Path, help="a record of faults to replay, as JSON")
-    add("--trace-seconds", type=float, default=float("inf"), help="replay only this much of it")
 
 
 def pytest_configure(config):

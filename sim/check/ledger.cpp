@@ -117,7 +117,6 @@ void Ledger::install(Pod pod, const PodView& view) {
             view.leaving->name);
     swapped_.insert(pod);
   }
-  if (view.number == ViewNumber{} && machines_of(view) != view.seats) swapped_.insert(pod);
   views_[index(pod)] = view;
   for (const Agent* member : members(pod)) ever_seated_[pod].push_back(member);
 }

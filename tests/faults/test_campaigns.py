@@ -1,7 +1,5 @@
 """Many faults in a row. The defaults are short: see README.md for the full campaigns."""
 
-import itertools
-import json
 import os
 import random
 import signal
@@ -22,9 +20,7 @@ from faults.injuries import (
     worker_pids,
 )
 from flood_scenarios import NORTH, WEST, write_raster
-from local_cluster import Json, program, run
-
-MINUTES_IN_A_DAY = 24 * 60
+from local_cluster import program, run
 
 
 def pytest_generate_tests(metafunc):
@@ -120,44 +116,3 @@ def test_a_soak_leaks_nothing(start_mixer, record_figure, pytestconfig):
             record_figure(f"{name}, median of quarter {number}", median)
         if name in ("memory, MiB", "open files"):
             assert quarters[3] <= 1.5 * quarters[1], name
-
-
-def bursts_of(trace):
-    """Lists of (minutes since the last fault, node), split where a minute or more was quiet."""
-    faults = [event for event in trace if event["event_type"] == "fault_start"]
-    faults.sort(key=lambda event: event["event_time"])
-    bursts = [[(0, faults[0]["node_id"])]]
-    for earlier, event in itertools.pairwise(faults):
-        gap = (event["event_time"] - earlier["event_time"]) * MINUTES_IN_A_DAY
-        if gap < 1:
-            bursts[-1].append((gap, event["node_id"]))
-        else:
-            bursts.append([(0, event["node_id"])])
-    return bursts
-
-
-def test_a_recorded_trace_of_faults(start_mixer, record_figure, pytestconfig):
-    """Each node is mapped to a seat. A minute takes a second, and a quiet gap ends with repair."""
-    path = pytestconfig.getoption("--fault-trace")
-    if not path:
-        pytest.skip("needs --fault-trace FILE")
-    bursts = bursts_of(json.loads(path.read_text()))
-    mixer, job = start_mixer("4x3", "--spares 4 --resume-attempts 1000 --cut-off-after 3")
-    deadline = time.monotonic() + pytestconfig.getoption("--trace-seconds")
-    victims: list[Json] = []
-    played = []
-    for burst in itertools.takewhile(lambda _: time.monotonic() < deadline, bursts):
-        status = wait_until_whole(job, without=victims)
-        machines = [machine for pod in range(4) for machine in members(status, pod)]
-        victims = []
-        for minutes, node in burst:
-            time.sleep(minutes)
-            victims.append(machines[random.Random(node).randrange(len(machines))])
-            signal_all(victims[-1:], signal.SIGKILL)
-        played.append(len(burst))
-    wait_until_whole(job, without=victims)
-    mixer.finish(job, printer_lost=True)
-    record_figure("faults played", sum(played))
-    record_figure("faults in the trace", sum(map(len, bursts)))
-    record_figure("largest burst", max(played))
-    record_figure("unattended resumes", job.stderr.count("Resuming"))

@@ -4,3 +4,21 @@
 
 Running ahead and the planners' tree raised the share of the cores from 63% to 88% on machines whose speeds one host only played. Real machines also have a network that takes their cores,
 and speeds that change in ways that we have not recorded. Does the gain hold there, and what is the largest loss now? Twelve machines and two spares answer that, as `trial` gives each the load of the whole fleet.
+
+## The first answer: no gain
+
+`trial`, `wet`, `pauses`, 2,400 steps, seeds 8101 and 8102, on two-core machines with AVX-512 whose network runs through tunnels on those cores. All six runs gave one digest. The roofline was 13.3 ms a step, or 4.4 ns a cell and core.
+MPI's setting was not searched.
+
+| | ms a step, by round | useful | idle or taken | waiting | MB sent by a machine | ns a cell in place |
+|---|---|---|---|---|---|---|
+| one leg a superstep, `de916ea8` | 17.7, 19.5 | 68% | 12% | 9% | 348 | 4.55 |
+| running ahead, `a3181965` | 20.6, 19.1 | 67% | 22% | 2% | 556 | 5.06 |
+| MPICH, an exchange every 32 steps | 17.6, 20.5 | | | | | |
+
+The waiting for neighbours is gone, and has come back as idle cores within a machine. A profile of one machine showed 12 to 16% of its cores halted, and 3% clearing fresh pages for saves.
+
+With a kernel this slow, MPI reaches 64 to 76% of the roofline. No runtime could then lead it by more than 1.3 to 1.6 while nothing crashes. A lead of 2 needs a faster kernel first.
+
+One run under `storm` (seed 8111, 4,800 steps, digest unchecked) took 35.7 ms a step. Its eight crashes lost 8.4 s at the median, from 1.9 to 10.4. The flood still declared 1 ns a cell, so its supersteps were
+several times as long as planned. MPI's run under `storm` had not ended when the machines were given back.

@@ -14,8 +14,8 @@ namespace flood {
 namespace {
 
 double rate_of(const Pixel& pixel) {
-  return 1e-5 *
-         static_cast<double>(mix(mix(pixel.row) + pixel.column) % 7 / 4 * (1 + pixel.column % 3));
+  const bool is_wet = mix(mix(pixel.row) + pixel.column) % 7 >= 4;
+  return is_wet ? 1e-5 * static_cast<double>(1 + pixel.column % 3) : 0;
 }
 
 // Of any size and at any angle. It notes the pixels that are read.

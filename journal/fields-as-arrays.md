@@ -24,6 +24,9 @@ So a read that must be made again still finds its cells, in the owner or in the 
 
 A worker that reaches the end of `main` destroys its stencil before its job, while another may still read. So the worker keeps a stencil alive until the next boundary.
 
+**A wrong first version** let those values into the [cause log](causes-on-disk.md) too, which agents copy on their loops. One worker that read 64 MiB and printed its sum got a machine evicted,
+and six halted the job. A read is no cause: in a resume no owner is ahead of a pod that observes, so it can be made again. Such values are now marked as derived, and stay with the seat and its partner.
+
 ## Writes
 
 A write waits with its writer, by global index. One flag in the tally tells whether anybody wrote, and only then does a further round deliver. Holders apply writes by rank and in program order,
@@ -34,6 +37,6 @@ with no inner level first, so the cuts cannot change a result.
 - Two barriers for each advance, also if nobody reads. Nothing tells a worker whether others will. The flood does not, so it declares its stencil closed.
 - The second barrier gathers 56 bytes from each holder whose box has moved, to every worker.
 - A read waits until the owner next waits, and through a recovery of the owner's pod. An array's partner would answer meanwhile.
-- What is read stays in the reader's log of observed values until a job save, and goes to the disks before a printed line. So whole fields belong in Zarr or `own()`.
+- What is read stays in the reader's log of observed values until a job save. So whole fields belong in Zarr or `own()`.
 - A job that 0.3.0 began keeps its rounds, by which it numbers its printed lines. Its stencils stay closed.
 

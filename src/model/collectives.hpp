@@ -23,7 +23,7 @@ struct Collective {
   core::Type type{};
   Rank root{};                        // of a broadcast
   std::optional<ExactSum> exact;      // of a sum of floats
-  std::string value;                  // of any other reduction: one element, or none yet
+  std::string value;                  // of any other reduction: see reductions.hpp
   std::map<Rank, std::string> parts;  // of a gather or broadcast
   POLDER_FIELDS(kind, type, root, exact, value, parts)
 };

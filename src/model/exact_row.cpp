@@ -1,5 +1,7 @@
 #include "model/exact_row.hpp"
 
+#include <utility>
+
 #include "model/fixed_point.hpp"
 #include "model/operations.hpp"
 
@@ -127,13 +129,11 @@ std::string sum(core::Type type, std::size_t width, Bytes rows) {
   return type == core::Type::kFloat ? sum_of<float>(width, rows) : sum_of<double>(width, rows);
 }
 
-std::string merged(std::string_view a, std::string_view b) {
-  Header header = header_of(a);
-  header.cover(header_of(b).first_limb, header_of(b).end_limb);
-  std::string row = zeros(header);
-  add_row(row, a);
-  add_row(row, b);
-  return row;
+void merge(std::string& into, std::string_view row) {
+  Header header = header_of(into);
+  header.cover(header_of(row).first_limb, header_of(row).end_limb);
+  if (header.limbs() > header_of(into).limbs()) add_row(into, std::exchange(into, zeros(header)));
+  add_row(into, row);
 }
 
 std::string rounded(core::Type type, std::string_view row) {

@@ -12,7 +12,7 @@ namespace polder::exact_row {
 std::string sum(core::Type type, std::size_t width, core::Bytes rows);
 
 // Associative and commutative, to the byte. Throws Malformed.
-std::string merged(std::string_view a, std::string_view b);
+void merge(std::string& into, std::string_view row);
 
 // The elements, each rounded once.
 std::string rounded(core::Type type, std::string_view row);

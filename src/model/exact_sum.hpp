@@ -23,8 +23,6 @@ class ExactSum {
   POLDER_FIELDS(digits_, uncarried_, special_)
 
  private:
-  bool bit(int position) const;
-
   // A fixed-point number in units of 2^-1074, in base 2^32. Digits have room for 2^30 additions
   // between carries, and the last one holds the sign.
   std::array<std::int64_t, 68> digits_{};

@@ -115,7 +115,7 @@ void merge_value(Collective& into, std::string_view value) {
   } else if (into.type == core::Type::kPlain) {
     if (candidate_in(value) < candidate_in(into.value)) into.value = value;
   } else if (has_exact_sums(into)) {
-    into.value = exact_row::merged(into.value, value);
+    exact_row::merge(into.value, value);
   } else if (value.size() == into.value.size()) {
     combine_rows(into, bytes_in(value));
   } else {

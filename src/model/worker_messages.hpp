@@ -118,7 +118,9 @@ struct Addendum {
 struct Observed {
   Position position;
   Blob value;
-  POLDER_FIELDS(position, value)
+  // It was read from another worker. A resume, in which all go back, reads it again.
+  bool is_derived = false;
+  POLDER_FIELDS(position, value, is_derived)
 };
 
 // The worker is about to show something outside the job. It waits for CausesSynced, and then

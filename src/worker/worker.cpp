@@ -428,7 +428,7 @@ void Worker::read_field(StepId step, ArrayId field, std::span<std::byte> out,
                       fields()[field].name));
     }
     supersteps_.footprint().end_before_observing();
-    const Bytes values = observer_.observe(boundaries_.position(), read);
+    const Bytes values = field_observer_.observe(boundaries_.position(), read);
     if (values.size() == out.size()) return values;
     throw UsageError(
         fmt::format("the program is not deterministic: a replay reads other cells of field '{}'",

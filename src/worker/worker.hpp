@@ -162,6 +162,7 @@ class Worker : public core::Worker {
   Boundaries boundaries_;
   Reader reader_;
   Observer observer_{agent_};
+  Observer field_observer_{agent_, true};
   LoopStack loops_;
   UsedPaths paths_;
   std::map<core::StateId, std::function<void(Index, core::Settling)>> settlers_;

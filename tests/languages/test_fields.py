@@ -38,6 +38,22 @@ def test_c_steps_a_stencil_from_zarr_to_zarr(start_job, tmp_path):
     assert np.array_equal(frames, [0 * cells, cells])
 
 
+def test_a_line_does_not_take_what_was_read_to_the_disks(start_job, tmp_path):
+    body = """
+        grid = polder.Stencil(job, "grid", (1000, 1000), 1)
+        heat = grid.field(np.float32)
+        for step in job.once():
+            step.put(heat, (job.rank, 999), step.observe(lambda: 1))
+        for step in job.once():
+            step.print(step.get(heat, np.s_[:, :]).sum())
+        job.fail("so that the files stay")
+        """
+    job = start_job(PROTECTED, *script(tmp_path, body), env=PYTHON_ENV)
+    assert job.finish().stdout == "6.0\n" * 6
+    files = [path.read_bytes() for path in tmp_path.rglob("*-*-*") if path.is_file()]
+    assert max(len(file) for file in files if file.startswith(b"polder causes")) < 100_000
+
+
 def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_path):
     """The job goes on until its gate opens, and every worker checks each read against NumPy."""
     gate = tmp_path / "gate"

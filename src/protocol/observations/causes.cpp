@@ -75,7 +75,8 @@ std::optional<ObservedByRank> Causes::recall(Seat seat, const Save& start) {
   }
   for (auto& [rank, values] : *own) {
     for (from_worker::Observed& observed : values) {
-      if (observed.position.ordinal() >= until) all[rank].push_back(std::move(observed));
+      if (observed.is_derived || observed.position.ordinal() >= until)
+        all[rank].push_back(std::move(observed));
     }
   }
   return all;
@@ -113,7 +114,7 @@ void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
   for (const auto& [seat, workers] : workers_) {
     for (const auto& [rank, observed] : observations_.entries(seat)) {
       const std::uint64_t ordinal = observed.position.ordinal();
-      if (ordinal < first || ordinal >= causes.until) continue;
+      if (observed.is_derived || ordinal < first || ordinal >= causes.until) continue;
       causes.add(rank, observed.position, std::string(chars_in(to_bytes(observed.value))));
     }
   }

@@ -24,6 +24,14 @@ AgentConnection::AgentConnection(Port& port)
   }
 }
 
+std::vector<from_worker::Observed> AgentConnection::take_observed(bool derived) {
+  std::vector<from_worker::Observed> taken;
+  for (from_worker::Observed& one : std::exchange(start_.observed, {})) {
+    (one.is_derived == derived ? taken : start_.observed).push_back(std::move(one));
+  }
+  return taken;
+}
+
 void AgentConnection::send(FromWorker message) {
   if (worker_side_ && keeps_its_turn(message)) worker_side_->catch_up();
   port_.send(std::move(message));

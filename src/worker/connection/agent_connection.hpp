@@ -24,7 +24,7 @@ class AgentConnection {
   std::uint64_t edition() const { return start_.edition; }
   std::span<const from_worker::Footprint> footprints() const { return start_.footprints; }
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
-  std::vector<from_worker::Observed> take_observed() { return std::exchange(start_.observed, {}); }
+  std::vector<from_worker::Observed> take_observed(bool derived);
   bool keeps_observed() const { return start_.keeps_observed; }
   const to_worker::Circumstances& circumstances() const { return start_.circumstances; }
   bool wants_addenda() const { return start_.wants_addenda; }

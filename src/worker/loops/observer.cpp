@@ -21,7 +21,7 @@ Bytes Observer::observe(const Position& position, const core::Observation& look)
   if (next_ == earlier_.size()) {
     value_ = look();
     if (agent_.keeps_observed()) {
-      agent_.send(from_worker::Observed{position, to_blob(value_, agent_.allocator())});
+      agent_.send(from_worker::Observed{position, to_blob(value_, agent_.allocator()), derives_});
     } else if (!std::exchange(has_observed_, true)) {
       agent_.send(from_worker::Observed{position});  // so that a resume knows that it may differ
     }

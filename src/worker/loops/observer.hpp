@@ -9,7 +9,9 @@ namespace polder::worker {
 
 class Observer {
  public:
-  explicit Observer(AgentConnection& agent) : agent_(agent), earlier_(agent.take_observed()) {}
+  // Derived values, as from_worker::Observed has it, are a sequence of their own.
+  explicit Observer(AgentConnection& agent, bool derives = false)
+      : agent_(agent), derives_(derives), earlier_(agent.take_observed(derives)) {}
 
   // The bytes are good until the next call. Throws UsageError.
   Bytes observe(const Position& position, const core::Observation& look);
@@ -20,6 +22,7 @@ class Observer {
   void skip_to(std::uint64_t ordinal);
 
   AgentConnection& agent_;
+  bool derives_;
   std::vector<from_worker::Observed> earlier_;
   std::size_t next_ = 0;
   bool has_observed_ = false;

@@ -282,7 +282,14 @@ class Sweep {
     const auto next = [&](Index at) HWY_ATTR FLOOD_INLINE {
       return next_cells.side(kAxis, at + 1 - kAxis, next_beds + at, next_depths + at);
     };
+    // What the next row will be the first to touch. This loop leaves the memory idle.
+    const std::array<const float*, 4> coming{
+        flows + next_.east.stride, velocities + next_.east.stride,
+        (kAxis == 0 ? old_.east_velocity : old_.south_velocity).at(row + 2, columns.first),
+        kAxis == 0 ? ground_.bed.at(row + 2, columns.first)
+                   : next_.depth.at(row + 1, columns.first)};
     for (const Index at : wet) {
+      for (const float* const line : coming) __builtin_prefetch(line + at);
       hn::Store(push_face(step, here(at), next(at), faces.around(kAxis, at)).values, Wide(),
                 &scratch.pushed[at]);
     }

@@ -9,6 +9,9 @@ namespace {
 // A box is stepped in panels, whose depths stay in the cache from one half of the step to the next.
 constexpr Index kPanelRows = 64;
 
+// Around a box, deep water is followed in bands, since a trench may run at an angle.
+constexpr Index kDeepBandRows = 10;
+
 // This thread's memory for the depths of these cells, which lie in their lines as they do in
 // `like`.
 Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed) {
@@ -59,7 +62,14 @@ void Model::correct_deep_faces(const Terms& terms, const GroundView& ground, con
   const Window cells =
       near_deep_water(part.grown(terms.tick.deep.reach() - 1) & problem_.grid(), 2);
   kernel::ShortSteps steps(cells);
-  step_panels(terms, ground, old, steps.water(), cells, {}, kernel::Cells::kAnywhere);
+  copy(next, steps.water(), cells & box);
+  for (const Window& side : cells.around(box)) {
+    for (Index top = side.top; !side.empty() && top < side.bottom; top += kDeepBandRows) {
+      const Window band = side.rows_between(top, top + kDeepBandRows);
+      step_panels(terms, ground, old, steps.water(),
+                  near_deep_water(band.grown(2) & cells, 2) & band, {}, kernel::Cells::kAnywhere);
+    }
+  }
   steps.take(terms.step, forcing_, ground, old);
   copy(steps.water(), next, part);
 }

@@ -47,6 +47,17 @@ TEST(DeepWater, HasThePeaksOfOneStepForAllInFarFewerSteps) {
   }
 }
 
+TEST(DeepWater, AtAnOutflowTakesNoShortSteps) {
+  Problem problem = bay_with_deeps();
+  problem.levels = {};
+  problem.duration = 100;
+  problem.outflows = {Edge::kNorth};
+  problem.outflows[0].slope = 1e-9F;
+  EXPECT_GT(Answer(problem).mean_step, 1);
+  problem.outflows[0].edge = Edge::kWest;
+  EXPECT_LT(Answer(problem).mean_step, 0.2);
+}
+
 TEST(DeepWater, KeepsItsWaterAndGainsNoEnergyWithoutFriction) {
   Problem problem = bay_with_deeps();
   problem.levels = {};

@@ -107,6 +107,8 @@ TEST(Forecast, HasTheSerialResultsWhereDeepWaterTakesShortSteps) {
   Problem problem = with_warnings(with_weather(bay_with_deeps()));
   problem.duration = 400;
   problem.gauge_every = 70;
+  problem.outflows = {Edge::kSouth};
+  problem.outflows[0].slope = 1e-6F;
   ASSERT_LT(run_serial(problem, nullptr).steps, 400);
   for (const char* shape : {"1", "2x3", "9x2"})
     expect_serial_results(problem, shape, std::nullopt, false);

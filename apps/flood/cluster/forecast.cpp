@@ -27,6 +27,7 @@ class Forecast {
         found_here_(job.state<Evidence>("survey here")),
         speed_(job.state<float>("speed")),
         overdraft_(job.state<float>("overdraft")),
+        outlet_depth_(job.state<float>("outlet depth")),
         soundings_(job.list<Index>("soundings")),
         from_{given.start_time} {
     if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
@@ -137,6 +138,7 @@ class Forecast {
     for (const polder::Step& step : job_.once()) {
       step.max(speed_, step.get(found_here_).survey.speed);
       step.max(overdraft_, step.get(found_here_).survey.overdraft);
+      step.max(outlet_depth_, step.get(found_here_).survey.outlet_depth);
       step.sum_each(soundings_, step.get(found_here_).depths.counts);
       step.set(found_here_, {});
       if (meetings_) meetings_->look(step, clock.time());
@@ -144,7 +146,9 @@ class Forecast {
     Soundings depths;
     std::ranges::copy(outer.get(soundings_), depths.counts.begin());
     const bool stands =
-        !is_guessed || clock.review(problem_, {outer.get(speed_), outer.get(overdraft_)}, depths);
+        !is_guessed ||
+        clock.review(problem_, {outer.get(speed_), outer.get(overdraft_), outer.get(outlet_depth_)},
+                     depths);
     if (frames_ && is_guessed) frames_->settle(outer, stands);
     const bool has_news = stands && meetings_ && meetings_->take_news(outer);
     if (has_news) {
@@ -170,6 +174,7 @@ class Forecast {
   polder::State<Evidence> found_here_;  // in the period so far
   polder::State<float> speed_;
   polder::State<float> overdraft_;
+  polder::State<float> outlet_depth_;
   polder::List<Index> soundings_;
   Clock::Moment from_;
   std::optional<Stretch> stretch_;

@@ -48,11 +48,12 @@ constexpr double kMostChange = 0.05;  // of the pace, that one period should see
 // The share of the scheme's limit that a guess aims at.
 constexpr double kAim = 0.95;
 
-// Short steps make a cell several times as dear. So few cells may take them, and only if that about
-// doubles the common step. Once begun they go on for less, so that they do not come and go.
-constexpr double kMostDeepShare = 0.05;
-constexpr float kDepthRatioToBegin = 4;
-constexpr float kDepthRatioToGoOn = 3;
+// A cell's short steps cost about this share of the steps that they replace.
+constexpr double kShortStepsCost = 0.6;
+// They begin if they about halve the work. They go on for less, so that they do not come and go.
+constexpr double kWorkToBegin = 0.55;
+constexpr double kWorkToGoOn = 0.65;
+constexpr int kMostDeepPercent = 40;    // so most water takes the step that suits its waves
 constexpr float kMostDepthRatio = 250;  // which the most short steps can carry
 constexpr float kRoomToRise = 1.0625F;  // within a period
 
@@ -167,20 +168,29 @@ scheme::DeepWater Clock::deep_water(const Problem& problem) const {
                                                              scheme::kMostShortSteps))};
 }
 
-// Returns what that is expected to add to the pace.
-double Clock::set_common_depth(const Problem& problem, const Soundings& depths) {
+// To the one that leaves the least work. Returns what then becomes of the needed pace.
+double Clock::set_common_depth(const Problem& problem, const Survey& found,
+                               const Soundings& depths) {
   const float greatest = kRoomToRise * depths.depth_of_all_but(0);
-  const float common =
-      std::max(kRoomToRise * depths.depth_of_all_but(kMostDeepShare), greatest / kMostDepthRatio);
-  const auto pace = [&] {
-    return pace_for(problem, survey_at_rest(common_depth_ > 0 ? common_depth_ : greatest));
+  const double needed = pace_for(problem, found);
+  // What leaves by an outlet hangs on the flows around it, and would swing with their corrections.
+  const float least = std::max(greatest / kMostDepthRatio, kRoomToRise * found.outlet_depth);
+  const auto at_rest = [&](float depth) { return pace_for(problem, survey_at_rest(depth)); };
+  const auto pace_with = [&, before = common_depth_ > 0 ? common_depth_ : greatest](float common) {
+    return common == before ? needed : at_rest(common) + std::max(needed - at_rest(before), 0.0);
   };
-  const double before = pace();
-  const bool pays =
-      greatest >= common * (common_depth_ > 0 ? kDepthRatioToGoOn : kDepthRatioToBegin);
-  common_depth_ = pays ? common : 0;
-  greatest_depth_ = pays ? greatest : 0;
-  return pace() - before;
+  double least_work = (common_depth_ > 0 ? kWorkToGoOn : kWorkToBegin) * pace_with(greatest);
+  common_depth_ = greatest_depth_ = 0;
+  for (int percent = 1; percent <= kMostDeepPercent; ++percent) {
+    const double share = percent / 100.0;
+    const float common = std::max(kRoomToRise * depths.depth_of_all_but(share), least);
+    const double work = pace_with(common) + share * kShortStepsCost * at_rest(greatest);
+    if (work >= least_work) continue;
+    least_work = work;
+    common_depth_ = common;
+    greatest_depth_ = greatest;
+  }
+  return pace_with(common_depth_ > 0 ? common_depth_ : greatest);
 }
 
 bool Clock::review(const Problem& problem, const Survey& found, const Soundings& depths) {
@@ -202,13 +212,9 @@ bool Clock::review(const Problem& problem, const Survey& found, const Soundings&
   while (steps > kLeastPeriod &&
          std::abs(change) * static_cast<double>(steps) > kMostChange * needed)
     steps /= 2;
-  needed_pace_ = needed;
-  if (now_.time >= doubted_until_) {
-    if (const double more = set_common_depth(problem, depths); more != 0) {
-      needed_pace_ = std::max(needed + more, pace_for(problem, survey_at_rest(common_depth_)));
-      if (more < 0) steps = kLeastPeriod;  // since the deep water may have hidden a current
-    }
-  }
+  needed_pace_ = now_.time < doubted_until_ ? needed : set_common_depth(problem, found, depths);
+  // The deep water may have hidden a current.
+  if (needed_pace_ < kWorkToGoOn * needed) steps = kLeastPeriod;
   const double least = now_.time < doubted_until_ ? 1 / longest_step_ : 0;
   begin_period(std::max(needed_pace_ + rise * static_cast<double>(steps), least), steps);
   return true;

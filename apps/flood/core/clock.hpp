@@ -89,7 +89,7 @@ class Clock {
  private:
   Tick next_given(const Problem& problem) const;
   Tick next_chosen(const Problem& problem);
-  double set_common_depth(const Problem& problem, const Soundings& depths);
+  double set_common_depth(const Problem& problem, const Survey& found, const Soundings& depths);
   void begin_period(double pace, Index steps);
 
   Moment now_;

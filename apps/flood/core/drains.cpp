@@ -80,25 +80,38 @@ float drop_at(const Drain& drain, const scheme::Coefficients& step, float roughn
 
 }  // namespace
 
-Volume Drains::drain(const scheme::Coefficients& step, const GroundView& ground,
-                     const WaterView& old, const Plane<float>& depth, const Window& box) const {
+void Drains::for_each_in(const Window& box, const auto& action) const {
   const auto row_of = [](const Drain& drain) { return drain.outlet.row; };
-  Volume lost = 0;
   for (const auto& square : squares_) {
     if ((square->bounds & box).empty()) continue;
     for (auto drain = std::ranges::lower_bound(square->drains, box.top, {}, row_of);
          drain != square->drains.end() && row_of(*drain) < box.bottom; ++drain) {
-      const Index row = drain->outlet.row;
-      const Index column = drain->outlet.column;
-      if (!box.contains(row, column) || *depth.at(row, column) < step.dry_depth) continue;
-      float& value = *depth.at(row, column);
-      const float drop = drop_at(*drain, step, ground.roughness_at(row, column), old, value);
-      const float left = std::max(0.0F, value - drop);
-      lost += volume_of(value) - volume_of(left);
-      value = left;
+      const Outlet& outlet = drain->outlet;
+      if (box.contains(outlet.row, outlet.column)) action(*drain, outlet.row, outlet.column);
     }
   }
+}
+
+Volume Drains::drain(const scheme::Coefficients& step, const GroundView& ground,
+                     const WaterView& old, const Plane<float>& depth, const Window& box) const {
+  Volume lost = 0;
+  for_each_in(box, [&](const Drain& drain, Index row, Index column) {
+    float& value = *depth.at(row, column);
+    if (value < step.dry_depth) return;
+    const float drop = drop_at(drain, step, ground.roughness_at(row, column), old, value);
+    const float left = std::max(0.0F, value - drop);
+    lost += volume_of(value) - volume_of(left);
+    value = left;
+  });
   return lost;
+}
+
+float Drains::greatest_depth(const Plane<const float>& depth, const Window& box) const {
+  float greatest = 0;
+  for_each_in(box, [&](const Drain&, Index row, Index column) {
+    greatest = std::max(greatest, *depth.at(row, column));
+  });
+  return greatest;
 }
 
 std::shared_ptr<const Drains> Outflows::drains_in(const Window& cells) {

@@ -33,7 +33,11 @@ class Drains {
   Volume drain(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                const Plane<float>& depth, const Window& box) const;
 
+  float greatest_depth(const Plane<const float>& depth, const Window& box) const;
+
  private:
+  void for_each_in(const Window& box, const auto& action) const;
+
   std::vector<std::shared_ptr<const Square>> squares_;
 };
 

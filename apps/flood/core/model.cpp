@@ -77,7 +77,9 @@ void Model::correct_deep_faces(const Terms& terms, const GroundView& ground, con
 Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
                            const Water& next, const Window& box, const Window& counted,
                            kernel::Cells cells) const {
-  const Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells);
+  Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells);
+  if (terms.tick.is_sounded)
+    outcome.found.outlet_depth = terms.drains->greatest_depth(next.depth, box);
   if (terms.tick.deep.short_steps > 0 && !box.empty())
     correct_deep_faces(terms, ground, old, next, box);
   if (problem_.time_step && is_too_long(problem_, terms.tick.length, outcome.found)) {

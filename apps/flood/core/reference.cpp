@@ -109,6 +109,7 @@ Reference::Reference(const Problem& problem)
     steps.take(dose.step, forcing_, ground(), old);
     copy(steps.water(), now, grid);
   }
+  if (tick.is_sounded) found.outlet_depth = dose.drains->greatest_depth(now.depth, grid);
   return {found, moved};
 }
 

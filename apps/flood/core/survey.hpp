@@ -6,12 +6,14 @@ namespace flood {
 
 // What limits the time step.
 struct Survey {
-  float speed = 0;      // m/s, of the fastest signal. A step may be a cell's size over this
-  float overdraft = 0;  // m, the most that a cell gave beyond what it had. That has made water
+  float speed = 0;         // m/s, of the fastest signal. A step may be a cell's size over this
+  float overdraft = 0;     // m, the most that a cell gave beyond what it had. That has made water
+  float outlet_depth = 0;  // m, the greatest at an outflow. Only a sounded step finds it
 
   // The survey of two parts together.
   Survey operator|(const Survey& other) const {
-    return {std::max(speed, other.speed), std::max(overdraft, other.overdraft)};
+    return {std::max(speed, other.speed), std::max(overdraft, other.overdraft),
+            std::max(outlet_depth, other.outlet_depth)};
   }
 };
 

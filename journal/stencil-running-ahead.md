@@ -19,7 +19,7 @@ Neither gives a forecast's speed. Both give the share of the played cores' arith
 - A model in virtual time drove the real planners, schedule and `next_growth`, with volumes in place of cells. It was within 3 points of the first rig in both cases that we compared. It was not kept.
 
 Neither plays cores that share hardware, where a thread that waits lends its time to its sibling. The deferred heart's model was too hopeful, perhaps for that reason.
-The rig's pauses stop the kernel and not the agent, and its halos are nearly empty. **None of this has run on a real fleet yet.**
+The rig's pauses stop the kernel and not the agent, and its halos are nearly empty. [The one run on real machines](#on-twelve-real-machines) showed what else it leaves out.
 
     polder run --shape 8x6 --local 48 --dead-after 10 -- bench-uneven --seed 101
 
@@ -78,6 +78,29 @@ A stride of an eighth gave 87.9%, a twelfth 89.9% and a 48th 89.0%.
 
 Each worker still computes the equal cuts of the whole fleet, a few times as it starts.
 
+## On twelve real machines
+
+The first version ran at `trial`, with two cores a machine, on `wet` under `pauses`. **It gained nothing.** In two rounds a step took 20.6 and 19.1 ms, the census 17.7 and 19.5, and MPICH 17.6 and 20.5,
+for a roofline of 13.3. Waiting fell from 9% to 2%. But idle cores rose from 12% to 22%, the bytes sent from 348 to 556 MB, and a cell from 4.55 to 5.06 ns.
+The rig has one thread a machine and free bytes, so it had shown neither. What follows has not been run on real machines.
+
+**Idle cores.** Each thread keeps to a column of tiles. A long leg had several runs of steps, so two threads could share the last column. A short leg has one run, and left that column, and every thin ring, to one thread.
+Columns now advance together, each a twelfth of its length behind the one before. On two machines of two cores, with another program taking each core for 2 ms in about 14:
+
+| | idle, of the time spent stepping |
+|---|---|
+| the census, or legs of 110 steps | 14 to 16% |
+| the first version | 27 to 30% |
+| columns that advance together | 19 to 20% |
+| runs of 4 steps in thin zones, in place of that; as well (dropped) | 18 to 19%; 18 to 21% |
+| columns together, and running ahead by a whole leg at a time, not a sixth | 17% |
+
+Several threads now take half a leg at a time.
+
+**Bytes.** A cut that moves further than the leg's steps sends whole cells. With boxes of 2,450, the model sent 10.3 values a step for each cell of a box's side, and 2.9 with cuts that hardly moved (at 87.7% for 95.2%).
+A machine's recent speed is now a mean over half of the time that a stride's steps take, up to 1.5 s. With an error of 2% left alone, and legs of 16 steps for 12, that gives 5.9 values at 93.7%.
+Small boxes kept their 91%.
+
 ## Barriers between advances
 
 The flood reviews its time step every 32 to 1,024 steps, between two advances. That is a superstep's end through which nobody runs ahead, and a flat barrier too.
@@ -95,7 +118,7 @@ The flood does not use reviews yet. Its clock would have to choose a period's st
 - **`--exchange-every 500`.** In the model with boxes of 2,450, it gives 76% where the default gives 96%. Speeds change within a leg, and the cuts follow four legs later.
   Following only a minute's mean speed gave 81%. Machines would need short legs within their pod.
 - **Memory.** Nine machines with 172 MiB of fields peaked at 1,129 MiB with their agents and saves, and at 1,439 before, in one run each. Two buffers and the copy are already three times the fields.
-- **Bytes.** Shorter legs send as many in a step as long ones did.
+- **Bytes.** Shorter legs send as many in a step as long ones did, and moves add more than they did.
 
 We feared that running ahead in thin rings would slow the kernel. On four machines of one busy core each, `wet` took 8.7 to 9.3 ns a cell for 9.3 to 9.6 before,
 `basin` 7.6 to 8.0 for 7.1 to 7.9, and `heat3d` 0.55 for 0.56 to 0.58. That is one run each, and within the noise.

@@ -10,7 +10,7 @@ namespace polder::stencil {
 namespace {
 
 // A move costs bytes, and cannot gain more than the error that it mends.
-constexpr double kTolerableError = 0.01;
+constexpr double kTolerableError = 0.02;
 
 // Turning a cut moves half of its cells, so it is done only for a much better shape.
 constexpr double kWorthTurning = 2.5;

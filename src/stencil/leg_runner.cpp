@@ -215,7 +215,8 @@ std::vector<core::Packet> LegRunner::run_ahead_until_packets_come(const Box3& ne
 }
 
 bool LegRunner::grow_a_pyramid(const Box3& next) {
-  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, owner_.stride_);
+  const std::optional<Growth> growth =
+      next_growth(stint_.grid, pyramids_, next, owner_.stride_, owner_.threads_.count());
   if (!growth) return false;
   const auto& [at, base] = *growth;
   Zone zone{{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base};
@@ -253,6 +254,8 @@ void LegRunner::end_leg() {
   POLDER_ASSERT(owner_.box() == own.next);
   ++owner_.legs_taken_;
 
+  lap_.legs_in_stride = static_cast<double>(owner_.stride_) /
+                        static_cast<double>(std::max<Index>(steps * stint_.grid.reach, 1));
   lap_.cells_in_leg = own.next.size() * steps;
   for (const Pyramid& pyramid : pyramids_) {
     if (pyramid.base.empty()) break;

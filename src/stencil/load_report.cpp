@@ -21,6 +21,8 @@ constexpr double kMostSpeed = 2;
 constexpr double kGainForLead = 0.045;
 constexpr double kMostGain = 0.3;
 
+constexpr PaceMeter::Seconds kLongestRecent{1.5};
+
 Box3 part_of(const Grid& grid, const Box3& box, Index number) {
   const Index across = grid.first_axis == 0 ? 4 : 8;
   Box3 part = box;
@@ -141,6 +143,9 @@ void PaceMeter::count(const Lap& lap) {
   const double speed = std::min(lasting_.speed(), recent_.speed());
   const Seconds leg_time(static_cast<double>(lap.cells_in_leg) * cells / all / speed);
   const double lead = lap.legs_ahead + std::min(1.0, lap.idle / leg_time);
+  // A move costs bytes, so a team with a large box, and so much slack, follows its speed more
+  // calmly.
+  recent_.memory = std::min(kLongestRecent, leg_time * lap.legs_in_stride / 2);
   pace_ = {static_cast<float>(speed), static_cast<float>(lead)};
 }
 

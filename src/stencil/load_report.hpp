@@ -48,6 +48,7 @@ class PaceMeter {
     Index stepped_cells = 0;
     Index all_cells = 0;  // with those at rest
     Index cells_in_leg = 0;
+    double legs_in_stride = 1;
     double legs_ahead = 0;  // at its end
     Seconds busy{};
     Seconds idle{};

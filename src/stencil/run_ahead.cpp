@@ -5,13 +5,16 @@
 namespace polder::stencil {
 namespace {
 
-// An exchange that has come waits for the piece under way.
+// An exchange that has come waits for the piece under way. But threads wait for each other at the
+// end of each.
 constexpr Index kPiecesInLeg = 6;
+constexpr Index kSharedPiecesInLeg = 2;
 
 }  // namespace
 
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride) {
+                                  const Box3& next, Index stride, int threads) {
+  const Index piece = next.size() / (threads == 1 ? kPiecesInLeg : kSharedPiecesInLeg);
   const std::size_t axis = grid.first_axis;
   Box3 held = next;
   for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, stride)) {
@@ -23,7 +26,7 @@ std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& p
     POLDER_ASSERT(hull(room, old) == room);
     if (room == old || pyramids[at].leg.steps == 0) continue;
     const Index cross_section = room.size() / room.extent(axis);
-    const Index length = ceiling_of(old.size() + next.size() / kPiecesInLeg + 1, cross_section);
+    const Index length = ceiling_of(old.size() + piece + 1, cross_section);
     Box3 base = room;
     base.end[axis] = std::min(room.end[axis], room.begin[axis] + length);
     return Growth{at, hull(base, old)};

@@ -35,6 +35,6 @@ struct Growth {
 // The next small piece of work, from the earliest leg that has any. The first pyramid is the
 // present leg's, and is whole. That leg ends with the box `next`.
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride);
+                                  const Box3& next, Index stride, int threads);
 
 }  // namespace polder::stencil

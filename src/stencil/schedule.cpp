@@ -23,7 +23,7 @@ constexpr double kStepsForMemory = 1;
 
 // The cuts follow a change of speed some legs later. That costs this share of the time for each
 // second of a leg.
-constexpr double kLagLoss = 0.5;
+constexpr double kLagLoss = 0.25;
 
 // Where gaps take more of a leg than this, the cuts swing too far to share out the work evenly.
 constexpr double kWidestGaps = 0.2;

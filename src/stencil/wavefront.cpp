@@ -2,15 +2,19 @@
 
 #include <optional>
 #include <set>
+#include <tuple>
 
 namespace polder::stencil {
 namespace {
 
 constexpr std::size_t kAxes = std::tuple_size_v<LatticePoint>;
 
+constexpr Index kBandsInLane = 12;
+
 class Wavefront {
  public:
-  explicit Wavefront(const LatticePoint& extents) : extents_(extents) {
+  Wavefront(const LatticePoint& extents, int threads)
+      : extents_(extents), bands_(threads > 1 ? kBandsInLane : 1) {
     for (std::size_t axis = kAxes; axis-- > 0;) {
       strides_[axis] = left_;
       left_ *= extents[axis];
@@ -55,14 +59,18 @@ class Wavefront {
   }
 
   // A point has most of its data from the one before it, and the rest from earlier in its lane. So
-  // a thread finds all of that in its own caches while it keeps a lane to itself.
+  // a thread finds all of that in its own caches while it keeps a lane to itself. But the last
+  // lane would be left to one thread, so lanes advance together, each a band behind the one before.
   Index choose_after(std::optional<Index> finished) const {
     if (finished && point_at(*finished + 1).back() > 0 && ready_.contains(*finished + 1)) {
       return *finished + 1;
     }
-    const auto is_free = [&](Index at) { return !busy_lanes_.contains(at / lane_length_); };
-    const auto free = std::ranges::find_if(ready_, is_free);
-    return free == ready_.end() ? *ready_.begin() : *free;
+    const auto band_of = [&](Index at) { return at * bands_ / lane_length_; };
+    return std::ranges::min(ready_, {}, [&](Index at) {
+      const bool is_elsewhere = !finished || band_of(at) != band_of(*finished);
+      return std::tuple(busy_lanes_.contains(at / lane_length_), is_elsewhere,
+                        at / lane_length_ + band_of(at) % bands_);
+    });
   }
 
   void finish(Index at) {
@@ -78,6 +86,7 @@ class Wavefront {
   }
 
   LatticePoint extents_;
+  Index bands_;
   LatticePoint strides_{};
   Index lane_length_ = 1;  // of a line of tiles, with all their steps
   std::mutex mutex_;
@@ -93,7 +102,7 @@ class Wavefront {
 void run_wavefront(const LatticePoint& extents,
                    const std::function<void(const LatticePoint&)>& task, Threads& threads,
                    const std::function<void()>& errand) {
-  Wavefront wavefront(extents);
+  Wavefront wavefront(extents, threads.count());
   threads.run([&] { wavefront.work(task); }, errand);
 }
 

@@ -332,7 +332,8 @@ TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyLegs, ::testing::Range(0, 12));
 
-// Rank 1 stands still before its first step, until rank 0 has reached the next superstep.
+// Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
+// over 10 steps, which would take a second.
 TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
   std::atomic<bool> has_run_on = false;
   const auto hub = run_and_replay("2x1", [&](Job& job) {
@@ -341,7 +342,7 @@ TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
     const auto total = job.state<Index>("total");
     grid.advance(30, [&, rank = job.rank()](const Slice<2>& slice) {
       if (rank == 1) has_run_on.wait(false);
-      if (slice.step() == 15 && !has_run_on.exchange(true)) has_run_on.notify_all();
+      if (slice.step() == 10 && !has_run_on.exchange(true)) has_run_on.notify_all();
       slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
     });
     for (const Step& step : job.once()) {

@@ -15,3 +15,12 @@ A sum takes 68 words in place of one. [python.md](../docs/python.md#speed) has i
 
 This covers collectives only. An `add` into an array rounds each time, since a cell has no room for more,
 and is repeatable because [writes land in a fixed order](../docs/programming.md#levels-and-boundaries).
+
+## Many values
+
+A sum of a million values took 7 to 8 times as long as a plain sum with MPI. Each value was shifted into three digits, and neighbours waited for each other's stores.
+From 8,192 values on, significands are now added as integers into one bin for each sign and exponent, in four sets (`src/model/binned_sum.cpp`). The digits that result are the same.
+
+`bench-calls sum` on three machines and three cores of a busy host, with its boundary, in turn: 7.0, 9.0 and 9.3 ms before, 2.9, 2.9 and 2.3 ms after, and 0.76, 0.90 and 0.95 ms in MPICH.
+
+Splitting values by floating-point additions would use whole vectors. It was not built, since it is exact only if the program has left the rounding mode and subnormals alone.

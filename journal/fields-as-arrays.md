@@ -9,7 +9,7 @@ A pod that rolls back reads again, long after the owner has moved on. Only the l
 
 | option | verdict |
 |---|---|
-| Publish the field after each advance, as an array does | It copies, hashes and mirrors the whole field for a few hundred cells. That is half of the 15 ms above. |
+| Publish the field after each advance, as an array does | It copies, hashes and mirrors the whole field for a few hundred cells. |
 | Publish it only once somebody asks | Nothing for a program that never reads, and the same cost for one that does. |
 | The owner logs each answer | The log is lost with the owner's machine, and its replay is not asked again. So it needs a second copy, a place in saves and rules for trimming. |
 | Each read is a round of the whole job | Rounds are logged already. But one `get` would stop every worker twice. |
@@ -31,6 +31,20 @@ and six halted the job. A read is no cause: in a resume no owner is ahead of a p
 
 A write waits with its writer, by global index. One flag in the tally tells whether anybody wrote, and only then does a further round deliver. Holders apply writes by rank and in program order,
 with no inner level first, so the cuts cannot change a result.
+
+## Times
+
+`bench-heat` at `2x3` on six protected machines, which shared three cores of a busy host. Milliseconds a step, in three runs of each, in turn.
+
+| | | | |
+|---|---|---|---|
+| 4,096², closed, in one advance of 300 steps | 3.75 | 3.45 | 3.20 |
+| open, with 100 reads and adds a worker after every ten steps | 5.98 | 6.06 | 5.84 |
+| 256², closed, with an advance for each step | 1.86 | 1.54 | 1.63 |
+| the same, open | 4.26 | 3.54 | 3.12 |
+
+The second row is 1.6 to 1.8 times the first, and has the digest of the same program on an array. Nearly all of that comes from the short advances: in one run each, ten steps at a time took 6.10 ms closed,
+6.11 ms open and unread, and 6.22 ms with the reads and adds. The last two rows are the worst case for the barriers.
 
 ## What it costs
 

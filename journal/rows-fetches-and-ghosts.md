@@ -37,3 +37,21 @@ With either, a worker can be its own neighbour. A pod of one used to skip the ro
 
 A mailbox holds one header for each sender in each round. Mailboxes and journals of earlier saves are converted as they are read (`src/worker/saves/old_messages.hpp`).
 
+## Times
+
+`bench-calls` as `--shape 3 --local 3`, protected, and `mpi-calls.mpich` over TCP on loopback. Both had the same three cores of a busy host, so Polder's three agents shared them with its workers.
+Microseconds for a call of doubles with its boundary: the range of three runs of each, in turn. MPI neither encrypts nor sums exactly.
+
+| call | 1 value | MPICH | 1,024 | MPICH | 1,048,576 | MPICH |
+|---|---|---|---|---|---|---|
+| `send`, `receive_runs` | 123 to 200 | 7 to 9 | 136 to 175 | 8 to 9 | 21,800 to 26,800 | 3,200 to 3,400 |
+| `put` | 116 to 173 | 42 to 58 | 147 to 190 | 52 to 59 | 17,200 to 19,400 | 8,200 to 12,000 |
+| `sum` | 127 to 145 | 12 to 14 | 120 to 166 | 13 to 19 | 2,300 to 2,900 | 760 to 950 |
+| `sum_each` | 109 to 168 | 12 to 18 | 291 to 345 | 26 to 35 | 182,000 to 278,000 | 7,600 to 10,000 |
+| `max_each` | 133 to 178 | 12 to 14 | 107 to 216 | 27 to 31 | 70,000 to 82,000 | 7,300 to 8,700 |
+
+The aim was 5 times MPI's time, and twice from 1 MiB. Only `put` comes near it. A small call costs its boundary, through two agents. In a long `sum_each` the largest shares of the profile were the agents' copies
+of tallies (13%) and their merging (12%). So a small group should reduce long rows by slices after all. The profile of a long `send` is flat, with the worker's copies at 10%.
+
+With heat on 4,096² floats at `2x3`, a step of a closed array took 10.7 to 11.8 ms, and 12.8 to 13.4 ms with a fetch of 100 cells for each worker. An open array took 72 to 77 ms unread,
+and 91 to 104 ms with 100 reads and adds. `bench-heat` passes two boundaries of the job for each such step.

@@ -1,6 +1,6 @@
 """Many agents in one private network namespace, whose firewall counts who dials whom.
 
-Each agent has an address of its own, and a group id by which the firewall knows its connections.
+Each agent has one core, an address, and a group id by which the firewall knows its connections.
 The join hosts, which keep the store, are the first three machines. They share one core.
 """
 
@@ -73,7 +73,7 @@ class CountedFleet(Namespace):
         self._started = time.time()
         first, *others = sorted(os.sched_getaffinity(0))
         for number in numbers:
-            cores = [first] if number in JOIN_HOSTS else others or [first]
+            core = others[number % len(others)] if others and number not in JOIN_HOSTS else first
             self.agents[number] = self._start_job(
                 f"{self._options} {options} --address {host(number)} --port {port(number)}"
                 f" --name m{number} {'--standby' * (number >= self.machines)}",
@@ -82,7 +82,7 @@ class CountedFleet(Namespace):
                 prefix=[
                     *self.prefix,
                     *f"setpriv --regid {FIRST_GROUP + number} --clear-groups".split(),
-                    *("taskset", "-c", ",".join(map(str, cores))),
+                    *("taskset", "-c", str(core)),
                 ],
             )
 

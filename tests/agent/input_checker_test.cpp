@@ -505,6 +505,27 @@ std::size_t copies_sent_by_many(bool does_the_first_die) {
   return copies;
 }
 
+TEST(InputPublisher, GivesEqualNewsOneKeyWhereverItWasSeenAndCollectsParts) {
+  asio::io_context loop;
+  Contents contents;
+  std::vector<Transaction> sent;
+  const Store store{
+      [&](const Transaction& transaction, const auto&) { sent.push_back(transaction); }};
+  for (const std::uint64_t host : {1, 2}) {
+    Publisher publisher(loop, store, contents, 1);
+    for (std::uint64_t part = 0; part < 10; ++part) {
+      Record record{.kind = Record::Kind::kInParts, .first = {.host = host}};
+      record.parts.add(part, part);
+      publisher.collect({{"terrain", record}});
+    }
+    publisher.hurry();
+    loop.restart();
+    while (sent.size() < host) ASSERT_EQ(loop.run_one(), 1);
+  }
+  EXPECT_EQ(sent[0].expect, sent[1].expect);
+  EXPECT_EQ(decode<Ledger>(sent[0].put.begin()->second).at("terrain").parts.size(), 10);
+}
+
 TEST(InputPublisher, LeavesACopyToTheMachineThatAskedFirst) {
   EXPECT_EQ(copies_sent_by_many(false), 1);
   EXPECT_GE(copies_sent_by_many(true), 1);

@@ -148,6 +148,7 @@ void Gate::release() {
     }
     on_input_(std::move(next.input));
   }
+  if (!held_.empty()) asio::post(server_loop_, [this] { server_.hurry(); });
 }
 
 // The driver fails a running worker with it, but those whose failure is held have ended.

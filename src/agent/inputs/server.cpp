@@ -54,7 +54,10 @@ void Server::serve(const Caller& caller) {
     return doubt(change, [this, caller] { serve(caller); });
   }
   if (contents_.copy_count() != copies) saved_.reset();
-  share(checker_.take_news());
+  // The digests of a survey save other machines work, so they leave at once.
+  const bool is_reading = caller.question.request.act == input_socket::Act::kReadParts;
+  share(checker_.take_news(), is_reading && !answer.is_unfinished);
+  if (answer.needs_store) publisher_.hurry();
   show_what_needs_checks();
   if (answer.is_unfinished) return serve_later(caller);
   if (!answer.hint.empty() && !hints_.contains(answer.hint)) {
@@ -159,11 +162,11 @@ void Server::look_around() {
   timer_.async_wait([this](std::error_code) { look_around(); });
 }
 
-void Server::share(const Ledger& news) {
+void Server::share(const Ledger& news, bool more_may_come) {
   if (news.empty()) return;
   saved_.reset();
   has_records_ = true;
-  publisher_.add(news);
+  more_may_come ? publisher_.collect(news) : publisher_.add(news);
   is_settled_ = false;
 }
 

@@ -36,6 +36,7 @@ class Server {
 
   void begin(const Plan& plan);
   void hear(const StoreEntry& entry);
+  void hurry() { publisher_.hurry(); }  // something waits for it to settle
 
   // Before something that lasts: the files are still the same, and the disk has the ledger.
   void audit(Check depth);
@@ -65,7 +66,7 @@ class Server {
   void settle();
   void sync_log();
   void record_acceptances();
-  void share(const Ledger& news);
+  void share(const Ledger& news, bool more_may_come = false);
 
   const AgentOptions& options_;
   LedgerLog& log_;

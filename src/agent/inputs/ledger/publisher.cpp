@@ -20,6 +20,7 @@ const std::string kWritten = "written/";
 // before they would tell. Short waits are rare: the share that has told grows exponentially, from
 // about one machine, and doubles in this time.
 constexpr Duration kDoublingTime = 5ms;
+constexpr std::size_t kSmallBatch = 512;  // records and parts. That time grows with a larger one
 constexpr Duration kRetry = 1s;
 constexpr int kDelaysBeforeATakeover = 100;
 
@@ -70,9 +71,27 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
 
 void Publisher::add(const Ledger& news) {
   if (news.empty()) return;
-  const bool was_settled = is_settled();
+  const bool was_idle = std::exchange(collects_until_, {}) || is_settled();
   merge(unheard_, news);
-  if (was_settled) send_after(share_of(longest_delay_));
+  if (was_idle) send_after(wait_for_others());
+}
+
+void Publisher::collect(const Ledger& news) {
+  if (is_settled()) {
+    collects_until_ = Time::clock::now() + kRetry;
+    send_after({});
+  }
+  merge(unheard_, news);
+}
+
+void Publisher::hurry() {
+  if (std::exchange(collects_until_, {})) send_after({});
+}
+
+// After a resume, all machines have the same long ledger to tell.
+Duration Publisher::wait_for_others() {
+  const std::size_t size = std::min(size_of(unheard_), kMostParts);
+  return share_of(longest_delay_ * (1 + size / kSmallBatch));
 }
 
 Duration Publisher::share_of(Duration longest) {
@@ -95,7 +114,10 @@ void Publisher::hear(const Ledger& records) {
   }
   const std::size_t before = size_of(unheard_);
   subtract(unheard_, records);
-  if (size_of(unheard_) < before) has_moved_ = true;
+  if (const std::size_t left = size_of(unheard_); left < before) {
+    has_moved_ = true;
+    if (left >= kSmallBatch && !was_first_) send_after(wait_for_others());
+  }
   if (has_room_.size() == asked_before) return;
   takes_over_ = Time::clock::now() + kRetry + share_of(kDelaysBeforeATakeover * longest_delay_);
   const auto is_own = [&](const auto& one) { return own_copies_.contains(one.second.digest); };
@@ -112,13 +134,14 @@ bool Publisher::has_room_for(const Record& record) const {
 }
 
 void Publisher::send_after(Duration delay) {
-  timer_.expires_after(delay);
+  timer_.expires_at(std::max(Time::clock::now() + delay, collects_until_.value_or(Time())));
   timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled && !is_settled()) send();
   });
 }
 
 void Publisher::send() {
+  collects_until_.reset();
   send_after(kRetry);
   const bool defers = Time::clock::now() < takes_over_;
   if (send_copies(defers)) return;
@@ -140,9 +163,11 @@ void Publisher::send() {
   Transaction transaction{.expect = {{kRecords + key, 0}}, .put = {{kRecords + key, value}}};
   if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;
   store_.transact(transaction, [this, asked](bool applied) {
+    was_first_ = applied;
     if (applied) own_copies_.insert(asked.begin(), asked.end());
     const bool has_heard = applied && !asked.empty() && has_room_.contains(asked.front());
-    send_after(has_heard ? Duration() : std::max<Duration>(longest_delay_, 20ms));
+    const Duration rest = applied ? longest_delay_ : wait_for_others();
+    send_after(has_heard ? Duration() : std::max<Duration>(rest, 20ms));
   });
 }
 

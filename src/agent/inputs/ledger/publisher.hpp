@@ -33,7 +33,12 @@ class Publisher {
  public:
   Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines);
 
-  void add(const Ledger& news);  // nothing that has been heard
+  // Both take nothing that has been heard. The second is for news that comes bit by bit, which
+  // waits for more until `hurry`, or for a second.
+  void add(const Ledger& news);
+  void collect(const Ledger& news);
+  void hurry();
+
   void hear(const Ledger& records);
   bool is_settled() const { return unheard_.empty(); }
   // Whether the store lacks something, and has taken none of it since the last call.
@@ -46,6 +51,7 @@ class Publisher {
 
  private:
   Duration share_of(Duration longest);
+  Duration wait_for_others();
   bool is_anothers(const Record& record) const;
   void send_after(Duration delay);
   void send();
@@ -59,6 +65,8 @@ class Publisher {
   std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
   bool has_moved_ = false;
+  bool was_first_ = false;  // with its last batch
+  std::optional<Time> collects_until_;
   std::map<std::uint64_t, bool> has_room_;  // by digest, for each copy that was asked for
   std::uint64_t asked_bytes_ = 0;
   std::set<std::uint64_t> own_copies_;          // whose request by this machine the store has taken

@@ -84,8 +84,12 @@ class Envoys : public testing::Test {
     const auto* write = std::get_if<Write>(&call.request);
     if (write == nullptr)
       return {call.id, false, store_.list(std::get<Listing>(call.request).prefix)};
-    if (tickets_.insert(write->ticket).second) announce(store_.apply(write->transaction).value());
-    return {call.id, true};
+    if (!tickets_.contains(write->ticket)) {
+      const auto changes = store_.apply(write->transaction);
+      tickets_[write->ticket] = changes.has_value();
+      if (changes) announce(*changes);
+    }
+    return {call.id, tickets_[write->ticket]};
   }
 
   void step() {
@@ -119,7 +123,7 @@ class Envoys : public testing::Test {
   std::deque<std::pair<int, Frame>> in_flight_;
   MemoryStore store_;
   Revision revision_{};
-  std::set<Ticket> tickets_;
+  std::map<Ticket, bool> tickets_;
   std::size_t calls_ = 0;
   bool loses_replies_ = false;
 };
@@ -216,6 +220,23 @@ TEST_F(Envoys, AllRepeatsOfAWriteHaveOneTicket) {
   }
   EXPECT_GT(calls_, kEnvoys);
   EXPECT_EQ(tickets_.size(), 1);
+}
+
+TEST_F(Envoys, AWriteThatIsRuledOutTravelsWithoutItsValuesAndKeepsItsOutcome) {
+  start();
+  const Transaction large{.expect = {{"job/a", 0}}, .put = {{"job/a", std::string(100'000, 'x')}}};
+  std::map<int, bool> outcomes;
+  loses_replies_ = true;
+  machines_[12].access->transact(
+      large, [&](bool applied) { outcomes[12] = applied; }, now_);
+  await([&] { return all([](const Machine& machine) { return !machine.heard.empty(); }); });
+  loses_replies_ = false;
+  for (auto& [number, machine] : machines_) machine.bytes_received = 0;
+  machines_[16].access->transact(
+      large, [&](bool applied) { outcomes[16] = applied; }, now_);
+  await([&] { return outcomes.size() == 2; });
+  EXPECT_TRUE(outcomes[12] && !outcomes[16]);
+  EXPECT_TRUE(all([](const Machine& machine) { return machine.bytes_received < 10'000; }));
 }
 
 TEST_F(Envoys, LargeNewsComesOnceAndInOneOrder) {

@@ -192,8 +192,8 @@ void Gate::hear(const StoreEntry& entry) {
   if (entry.key == keys::kPlan) {
     asio::post(server_loop_, [this, plan = decode<Plan>(entry.value)] { server_.begin(plan); });
   }
-  if (!holds_records(entry)) return;
-  log_->add(entry.value);
+  if (!holds_records(entry) && !tells_of_progress(entry)) return;
+  if (holds_records(entry)) log_->add(entry.value);
   asio::post(server_loop_, [this, entry] { server_.hear(entry); });
 }
 

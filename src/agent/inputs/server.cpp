@@ -181,6 +181,7 @@ void Server::begin(const Plan& plan) {
 }
 
 void Server::hear(const StoreEntry& entry) {
+  if (tells_of_progress(entry)) return publisher_.hear_of_progress(entry);
   guarded([&] {
     const auto records = decode<Ledger>(entry.value);
     check([this, records] { checker_.learn(records); });

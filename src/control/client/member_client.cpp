@@ -1,7 +1,6 @@
 #include "control/client/member_client.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "control/ports.hpp"
 
@@ -19,14 +18,14 @@ constexpr std::size_t kMostDoublings = 5;
 constexpr std::size_t kMostCalls = 128;  // etcd compares each write of a request with all others
 constexpr std::size_t kEnoughBytes = 1 << 20;
 
-std::set<std::string> keys_of(const store::Call& call) {
+// With whether it may change them.
+std::map<std::string, bool> keys_of(const store::Call& call) {
   const auto* write = std::get_if<store::Write>(&call.request);
   if (write == nullptr) return {};
-  const Transaction& transaction = write->transaction;
-  std::set<std::string> keys(transaction.erase.begin(), transaction.erase.end());
-  keys.insert(slot_of(write->ticket));
-  for (const auto& [key, version] : transaction.expect) keys.insert(key);
-  for (const auto& [key, value] : transaction.put) keys.insert(key);
+  std::map<std::string, bool> keys{{slot_of(write->ticket), true}};
+  for (const auto& [key, version] : write->transaction.expect) keys[key] = false;
+  for (const auto& [key, value] : write->transaction.put) keys[key] = true;
+  for (const std::string& key : write->transaction.erase) keys[key] = true;
   return keys;
 }
 
@@ -45,23 +44,26 @@ void MemberClient::call(std::vector<store::Call> calls) {
   for (store::Call& call : calls) {
     Queue& queue = std::holds_alternative<store::Write>(call.request) ? writes_ : listings_;
     const store::CallId id = call.id;
-    queue.waiting.try_emplace(id, std::move(call));
+    queue.waiting.insert_or_assign(id, std::move(call));
   }
   send(writes_);
   send(listings_);
 }
 
-// etcd checks all expectations of a request before it applies any of its writes. So no two calls of
-// a batch may have a key in common.
+// etcd checks all expectations of a request before it applies any of its writes. So no call of a
+// batch may change a key that another names.
 std::vector<store::Call> MemberClient::take_batch(Queue& queue) {
   std::vector<store::Call> batch;
-  std::set<std::string> taken;
+  std::map<std::string, bool> taken;
   std::size_t bytes = 0;
   for (auto next = queue.waiting.begin();
        next != queue.waiting.end() && batch.size() < kMostCalls;) {
     const auto one = next++;
-    std::set<std::string> keys = keys_of(one->second);
-    if (std::ranges::any_of(keys, [&](const auto& key) { return taken.contains(key); })) continue;
+    std::map<std::string, bool> keys = keys_of(one->second);
+    const auto clashes = [&](const auto& key) {
+      return taken.contains(key.first) && (key.second || taken.at(key.first));
+    };
+    if (std::ranges::any_of(keys, clashes)) continue;
     bytes += size_of(one->second);
     if (!batch.empty() && bytes > kEnoughBytes) break;
     taken.merge(keys);

@@ -128,7 +128,13 @@ void StoreAccess::send_calls() {
   }
   for (auto& [way, call, unanswered] : calls_.take_due(ways)) {
     if (unanswered) uplinks_.doubt(*unanswered);
-    (way == kOwnMember ? output_.for_own_member : outbox_[way].calls).push_back(std::move(call));
+    // Its ticket still goes, as an earlier copy may be what has ruled it out.
+    auto* const write = std::get_if<Write>(&call.request);
+    if (write != nullptr && watched_.rule_out(write->transaction))
+      write->transaction = {.expect = std::move(write->transaction.expect)};
+    if (way != kOwnMember) outbox_[way].calls.push_back(call);
+    // Another way may only lead back here.
+    if (has_own_member_) output_.for_own_member.push_back(std::move(call));
   }
 }
 

@@ -1,8 +1,17 @@
 #include "protocol/store/watched_keys.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace polder::store {
+
+bool WatchedKeys::rule_out(const Transaction& transaction) const {
+  return std::ranges::any_of(transaction.expect, [&](const auto& expected) {
+    const auto found = revisions_.find(expected.first);
+    return found != revisions_.end() &&
+           entries_.at({found->second, expected.first}).version > expected.second;
+  });
+}
 
 void WatchedKeys::take(News news) {
   if (news.after > heard_ || news.up_to <= heard_) return;

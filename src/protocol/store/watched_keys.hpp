@@ -11,6 +11,9 @@ class WatchedKeys {
   Revision heard() const { return heard_; }
   bool contains(const std::string& key) const { return revisions_.contains(key); }
 
+  // Whether it is certain to be refused, since the versions of watched keys only grow.
+  bool rule_out(const Transaction& transaction) const;
+
   // Ignores news that would leave a gap.
   void take(News news);
 

@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
+const std::string kProgress = std::string(kWatchedPrefix) + "copied/";
 const std::string kWritten = "written/";
 
 // All machines read the same files at the start. Each waits at random, so that most hear of a file
@@ -22,7 +23,7 @@ const std::string kWritten = "written/";
 constexpr Duration kDoublingTime = 5ms;
 constexpr std::size_t kSmallBatch = 512;  // records and parts. That time grows with a larger one
 constexpr Duration kRetry = 1s;
-constexpr int kDelaysBeforeATakeover = 100;
+constexpr int kDelaysBeforeATakeover = 200;
 
 // etcd takes 1.5 MiB and 128 keys in one request.
 constexpr std::size_t kChunkBytes = 256 << 10;
@@ -61,6 +62,8 @@ Ledger first_batch_of(const Ledger& records) {
 }  // namespace
 
 bool holds_records(const StoreEntry& entry) { return entry.key.starts_with(kRecords); }
+
+bool tells_of_progress(const StoreEntry& entry) { return entry.key.starts_with(kProgress); }
 
 Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines)
     : store_(std::move(store)),
@@ -119,9 +122,19 @@ void Publisher::hear(const Ledger& records) {
     if (left >= kSmallBatch && !was_first_) send_after(wait_for_others());
   }
   if (has_room_.size() == asked_before) return;
-  takes_over_ = Time::clock::now() + kRetry + share_of(kDelaysBeforeATakeover * longest_delay_);
+  put_off_takeover();
   const auto is_own = [&](const auto& one) { return own_copies_.contains(one.second.digest); };
   if (std::ranges::any_of(records, is_own)) send_after({});
+}
+
+void Publisher::hear_of_progress(const StoreEntry& entry) {
+  progress_.insert(entry.key);
+  has_moved_ = true;
+  put_off_takeover();
+}
+
+void Publisher::put_off_takeover() {
+  takes_over_ = Time::clock::now() + kRetry + share_of(kDelaysBeforeATakeover * longest_delay_);
 }
 
 bool Publisher::is_anothers(const Record& record) const {
@@ -174,6 +187,7 @@ void Publisher::send() {
 // False if the store has them all.
 bool Publisher::send_copies(bool defers) {
   Transaction transaction;
+  std::set<std::uint64_t> digests;
   std::size_t bytes = 0;
   const auto has_room = [&] { return bytes < kChunkBytes && transaction.put.size() < kMostKeys; };
   for (const auto& [name, record] : unheard_) {
@@ -184,12 +198,26 @@ bool Publisher::send_copies(bool defers) {
       if (stored_.contains(key)) continue;
       transaction.put[key] = contents_.read_copy(record.digest).substr(at, kChunkBytes);
       bytes += transaction.put[key].size();
+      digests.insert(record.digest);
     }
   }
   if (transaction.put.empty()) return false;
-  store_.transact(transaction, [this, put = transaction.put](bool) {
-    for (const auto& [key, value] : put) stored_.insert(key);
+  std::vector<std::string> chunks;
+  for (const auto& [key, value] : transaction.put) chunks.push_back(key);
+  const std::string mark =
+      fmt::format("{}{:016x}", kProgress, digest_of_text(encode(chunks).header));
+  if (progress_.contains(mark)) {
+    stored_.insert(chunks.begin(), chunks.end());
+    return send_copies(defers);
+  }
+  transaction.expect[mark] = 0;
+  transaction.put[mark] = "";
+  store_.transact(transaction, [this, chunks, digests](bool applied) {
+    stored_.insert(chunks.begin(), chunks.end());
     has_moved_ = true;
+    // Of the machines that have taken over, only one goes on.
+    if (!applied) put_off_takeover();
+    if (applied) own_copies_.insert(digests.begin(), digests.end());
     send_after({});
   });
   return true;

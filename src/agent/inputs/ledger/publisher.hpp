@@ -5,7 +5,7 @@
 // record comes back. A copy is stored before the record that names it, and fetched only by a
 // machine whose own file has changed. Before that, the record goes out without it: the store's
 // order then decides which files fit into the job's room for copies. The machine whose request got
-// there sends them, and the others only if that takes long. The names of files that the
+// there sends them, and the others only if that stands still. The names of files that the
 // job writes are also stored apart, where they are cheap to list.
 #pragma once
 
@@ -28,6 +28,7 @@ struct Store {
 };
 
 bool holds_records(const StoreEntry& entry);
+bool tells_of_progress(const StoreEntry& entry);  // in storing copies
 
 class Publisher {
  public:
@@ -40,6 +41,7 @@ class Publisher {
   void hurry();
 
   void hear(const Ledger& records);
+  void hear_of_progress(const StoreEntry& entry);
   bool is_settled() const { return unheard_.empty(); }
   // Whether the store lacks something, and has taken none of it since the last call.
   bool take_standstill() { return !std::exchange(has_moved_, false) && !is_settled(); }
@@ -52,6 +54,7 @@ class Publisher {
  private:
   Duration share_of(Duration longest);
   Duration wait_for_others();
+  void put_off_takeover();
   bool is_anothers(const Record& record) const;
   void send_after(Duration delay);
   void send();
@@ -73,7 +76,8 @@ class Publisher {
   Time takes_over_;                             // from the machines that are to send the others
   std::multiset<std::uint64_t> batches_heard_;  // by digest
   Ledger unheard_;
-  std::set<std::string> stored_;  // keys of copies
+  std::set<std::string> progress_;  // the keys that have told of it
+  std::set<std::string> stored_;    // keys of copies
 };
 
 }  // namespace polder::inputs

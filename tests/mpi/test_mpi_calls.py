@@ -40,6 +40,12 @@ def test_calls_in_fortran(start_job, tmp_path, option):
     compare_with_mpich(start_job, tmp_path, programs, "3", 3)
 
 
+def test_bsplib_in_fortran(start_job, tmp_path):
+    ours = build(tmp_path, "polder-mpifort", "bsplib.f90")
+    result = start_job(f"--shape 2 --local 1 {CALM}", ours).finish()
+    assert result.stdout == "1 0 0 10 10 1 7 1\n0 1 10 0 0 1 7 0\n"
+
+
 @pytest.fixture(scope="module")
 def misuse(tmp_path_factory):
     return build(tmp_path_factory.mktemp("misuse"), "polder-mpicc", "misuse.c", "-no-pie")

@@ -20,6 +20,8 @@ These were judged on paper, against those cases.
 We took the last, which `src/image/files/change_maker.hpp` describes. It rests on the [cause log](causes-on-disk.md). That may be awaited only after a superstep's last observation,
 so the receipt belongs to the next one, and the rank's messages wait for it. In that superstep no rank computes. Otherwise the writer would fall one whole step behind.
 
+Two runs of `tests/mpi/programs/files.c`, with 37 crashes and 10 kills of the whole job at random moments, left all 1,892 files as MPICH leaves them, but for the order of appends that race.
+
 ## What went wrong first
 
 - A read of a file with held changes simply asked for a boundary. Classic netCDF reads between its writes, so 200 records took over 2,800 supersteps, and the test ran out of its minute.

@@ -160,3 +160,19 @@ def test_a_resume_names_a_file_that_has_changed_or_is_lost(start_job, tmp_path, 
     shutil.copy2(old_home / "output", home)
     rounds = int(rounds_in(finish(start("a"), gate)))
     assert (home / "output").read_bytes()[2 << 20 :] == b"a" * (rounds - 1)
+
+
+def test_a_failure_that_a_resume_repeats_names_the_remedy(start_job, tmp_path, gate):
+    ours = build(tmp_path, "polder-mpicc", "copier.c")
+
+    def start():
+        how = {"prefix": inside(tmp_path), "directory": tmp_path / "job"}
+        return start_job(f"--shape 1 --local 1 --save-every job=25 {CALM}", ours, **how)
+
+    (tmp_path / "input").touch()
+    stop(start())
+    (tmp_path / "broken").touch()
+    assert start().finish().stdout == "broken\n"
+    (tmp_path / "broken").unlink()
+    gate.touch()
+    assert "mended a file since, pass --accept-changed-inputs" in start().finish().stderr

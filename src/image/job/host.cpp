@@ -84,6 +84,7 @@ std::vector<ThreadState> Host::restore(const std::string& saved) {
   memory_.restore([&] { core::load_saved_pages(worker_); });
   process_calls_.restore();
   disk_.restore();
+  repeats_failure_ = failing_boundaries_ > 0;
   log_.start();
   return threads;
 }
@@ -194,7 +195,12 @@ std::nullopt_t Host::exit(int status) {
 
 // A program that gives up has mostly said why, and often on another rank than the first to exit.
 std::nullopt_t Host::fail_after_output(const std::string& message) {
-  if (++failing_boundaries_ > 2) fail(message);  // the first one ends any pacing
+  repeats_failure_ |= log_.is_replaying();
+  constexpr const char* kRepeated =
+      ", as it did before. A resume replays what the program had read. If you have mended a file "
+      "since, pass --accept-changed-inputs, or else --start-over";
+  // The first boundary ends any pacing, and the second prints.
+  if (++failing_boundaries_ > 2) fail(repeats_failure_ ? message + kRepeated : message);
   streams_.end_last_line();
   std::thread([message, last_words = streams_]() mutable {
     std::this_thread::sleep_for(kPatienceAtFailure);

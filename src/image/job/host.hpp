@@ -58,6 +58,7 @@ class Host {
   bool uses_avx2_ = has_avx2_and_fma();
   bool has_finalized_ = false;
   int failing_boundaries_ = 0;
+  bool repeats_failure_ = false;
   int exit_status_ = 0;
 };
 

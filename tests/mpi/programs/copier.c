@@ -6,6 +6,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   FILE* input = fopen("input", "r");
   for (int round = 0; goes_on(round, 0); ++round) {
+    if (access("broken", F_OK) == 0) return puts("broken");
     rewind(input);
     const size_t size = fread(part, 1, sizeof part, input);
     FILE* output = fopen("output", "a");

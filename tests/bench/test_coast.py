@@ -50,6 +50,18 @@ def test_a_forecast_may_leave_out_its_rasters(tmp_path):
     assert results() == rest and len(rest) == 4
 
 
+def test_a_hot_start_that_many_threads_read_has_the_bits_of_one_run(tmp_path):
+    make(tmp_path, "--cells", 1100, "--duration", 6, "--frames", 0, "--deepest", 20)
+    whole = forecast(tmp_path).split()[-1]
+    scenario = tmp_path / "scenario.toml"
+    text = scenario.read_text()
+    scenario.write_text(text.replace("duration = 6", "duration = 3"))
+    forecast(tmp_path)
+    (tmp_path / "out").rename(tmp_path / "first")
+    scenario.write_text(text.replace("initial_level = 0", 'initial_state = "first/state.zarr"'))
+    assert forecast(tmp_path).split()[-1] == whole
+
+
 def test_a_large_terrain_repeats_with_no_seam(tmp_path):
     subprocess.run([ROOT / "bench/coast.py", tmp_path, "--cells", "20000"], check=True)
     terrain = gdal.Open(str(tmp_path / "terrain.vrt"))

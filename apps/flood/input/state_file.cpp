@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <fstream>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "input/refuse.hpp"
@@ -93,10 +94,14 @@ void check_cells(const Raster& state, const Terrain& terrain) {
 
 // A worker that starts again from a save needs none of the cells.
 Field opened_late(std::function<Field()> open) {
-  return [open = std::move(open), field = Field()](const Window& window,
-                                                   std::span<float> values) mutable {
-    if (!field) field = open();
-    field(window, values);
+  struct Late {
+    std::mutex mutex;
+    Field field;
+  };
+  return [open = std::move(open), late = std::make_shared<Late>()](const Window& window,
+                                                                   std::span<float> values) {
+    if (const std::scoped_lock lock(late->mutex); !late->field) late->field = open();
+    late->field(window, values);
   };
 }
 

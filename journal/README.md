@@ -64,6 +64,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [One rule for a sick machine](sick-machines.md)
 - [Going on with the machines that are left](going-on-in-place.md)
 - [The control store: one fresh etcd for each run](etcd.md)
+- [Envoys: how a fleet reaches the control store](envoys.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)
 

@@ -1,5 +1,7 @@
 # The control store: one fresh etcd for each run
 
+Hedged requests and remote watches, which this entry describes, have since given way to [envoys](envoys.md).
+
 A recovery has 1.5 s, and detection takes 0.8 s of it. The crashed machine may be a keeper, even
 etcd's leader, and the new view must still commit and reach every agent. A run also has to find or
 found its store with no outside service, and keep it through hundreds of crashes.

@@ -12,3 +12,5 @@ which halts the job and names the machine.
 **Cost.** None.
 
 **Test.** `test_a_new_input_that_cannot_reach_the_store_halts_the_job` in `tests/faults/test_cuts.py`.
+Since [envoys](../envoys.md), a pod needs no way to those ports, and the job finishes under the original cut. So the test closes them to the keepers too,
+and demands this very reason for the halt.

@@ -17,7 +17,7 @@ from local_cluster import program, run, wait_until
 FIRST_GROUP = 20000
 FIRST_PORT = 2000
 PORTS_PER_AGENT = 4
-LINKS, GREETER, ETCD_CLIENTS = 0, 1, 2
+ETCD_CLIENTS, ETCD_PEERS = 2, 3  # among an agent's ports
 JOIN_HOSTS = range(3)
 
 # The first packets between two machines are lost, as in a large virtual network.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from faults.counted_fleet import ETCD_CLIENTS, JOIN_HOSTS, CountedFleet
+from faults.counted_fleet import ETCD_CLIENTS, ETCD_PEERS, JOIN_HOSTS, CountedFleet
 from faults.injuries import HALTED, polder
 from faults.mixer import Mixer
 from local_cluster import ROOT, program, run, wait_until
@@ -22,6 +22,13 @@ def is_protected(status):
 
 def seated(status, pod):
     return {int(machine["id"][1:]) for machine in status["machines"] if machine["pod"] == pod}
+
+
+def check_callers(fleet):
+    """A late join host founds nothing, so keepers are known by their members' traffic."""
+    callers = {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)}
+    keepers = {machine for pair in fleet.dialled(ETCD_PEERS) for machine in pair}
+    assert callers <= keepers | set(JOIN_HOSTS)
 
 
 def live_through_faults(fleet, options, command, reached):
@@ -68,16 +75,14 @@ def are_behind_envoys(fleet, members, pods):
 def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job, tmp_path):
     mixer = Mixer(tmp_path / "mixer", "2x8")
     with contextlib.closing(CountedFleet(start_job, tmp_path, 2, 8, cold_ms=100)) as fleet:
-
-        def check(stage, status):
-            assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} <= set(JOIN_HOSTS)
-
         options = "--dead-after 3 --cut-off-after 300"
         fleet.start(range(fleet.machines - 1), options, mixer.command)
         wait_until(lambda: fleet.dialled(ETCD_CLIENTS), "a store")
         members = range(2 * ENVOYS, fleet.machines - 1)
         wait_until(lambda: are_behind_envoys(fleet, members, 2), "the links to settle")
-        root, earlier = live_through_faults(fleet, options, mixer.command, check)
+        root, earlier = live_through_faults(
+            fleet, options, mixer.command, lambda *_: check_callers(fleet)
+        )
         mixer.finish(root, earlier, epochs_to_go=30)
 
 
@@ -104,7 +109,7 @@ def test_a_forecast_on_pods_of_64(as_root, request, start_job, tmp_path, record_
             record_figure(
                 f"{stage}: most CPU seconds of a keeper", max(map(float.__sub__, now, used))
             )
-        assert {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)} <= set(JOIN_HOSTS)
+        check_callers(fleet)
         fleet.forget()
         began, used = time.monotonic(), now
 

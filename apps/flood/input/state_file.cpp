@@ -94,14 +94,11 @@ void check_cells(const Raster& state, const Terrain& terrain) {
 
 // A worker that starts again from a save needs none of the cells.
 Field opened_late(std::function<Field()> open) {
-  struct Late {
-    std::mutex mutex;
-    Field field;
-  };
-  return [open = std::move(open), late = std::make_shared<Late>()](const Window& window,
-                                                                   std::span<float> values) {
-    if (const std::scoped_lock lock(late->mutex); !late->field) late->field = open();
-    late->field(window, values);
+  return [open = std::move(open), field = std::make_shared<Field>()](const Window& window,
+                                                                     std::span<float> values) {
+    static std::mutex opening;  // for all layers, as each looks at the terrain's coordinate system
+    if (const std::scoped_lock lock(opening); !*field) *field = open();
+    (*field)(window, values);
   };
 }
 

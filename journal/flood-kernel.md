@@ -111,3 +111,44 @@ in one process, on a strip of 597 by 1,280 cells.
 On 32 threads the best of them gave 1.70 against 1.74. A strip that fits the cache was no faster than one that
 does not, and the host streams 195 GB/s where the sweep needs 50. So the spread is other threads on the same
 core, against which only fewer instructions help. Nothing was kept.
+
+## The staggered scheme's roofline
+
+All of the above is of the local inertial scheme. For [the staggered one](flood-staggered.md), the aim was a quarter of the time of 0.3.0 on four published cases. **It was missed.**
+
+Counted by hand, a vector of wet cells takes about 20 operations to move its water, 80 to prepare its cells, and 75 for each of two faces, or 90 with AVX2. A closed face beside one adds 30, and fast flow 15.
+That makes 250 to 340 with AVX-512, and 280 to 380 with AVX2. Four are square roots, and five are divisions.
+
+On a Xeon of 2.3 to 2.8 GHz we measured 0.18 to 0.24 ns for an operation of either width, which is two in a cycle, and 4.8 ns for a square root of 16 lanes.
+
+| | cycles for a vector | ns a cell | measured on Test 8A, where films keep most vectors wet and in both branches |
+|---|---|---|---|
+| AVX-512 | 125 to 170 | 3.1 to 4.3 | 5.6 to 5.9 |
+| AVX2, with three ports for some operations | 95 to 190 | 4.7 to 9.5 | 7.8 to 8.0 |
+
+So the loops are within 1.4 to 1.7 times what their arithmetic allows, on a host whose other threads share those ports. Twice the speed needs half the operations, which means another scheme.
+
+The profile piled up behind the square root and the division, and once more we guessed that the long chain was the limit. It was not. These took turns in one process, on the final states of the four cases, in tiles of 16 rows.
+The figures are medians of nine, in ns for each cell of the grid, and compare only within a row.
+
+| | Merewether | Test 8A | Malpasset | Carlisle |
+|---|---|---|---|---|
+| AVX-512: one loop for both faces; three loops a face over a list of wet vectors | 2.54; 2.81 | 6.30; 6.60 | 3.36; 3.80 | 5.40; 5.61 |
+| the three loops in panels of 160 columns; with zeros stored for all vectors, to spare a branch | 3.08; 2.92 | 6.39; 6.61 | 3.81; 3.44 | 5.65; 5.80 |
+| AVX-512: as it was; one loop a face; **two loops a face** | 2.96; 3.14; 2.90 | 6.03; 6.31; 5.88 | 2.32; 2.51; 2.37 | 3.66; 4.00; 3.71 |
+| the same with AVX2 | 4.39; 4.80; 4.41 | 8.69; 9.10; 8.01 | 3.75; 4.10; 3.98 | 6.45; 6.95; 6.69 |
+
+The second row belongs with the first. All new variants use `vrangeps` for limits, and flip signs by bits. Those of the last two rows also carry the four more operations and the early fetches of [local time steps](flood-local-steps.md), so they only break even.
+We kept the two loops for their smaller need of registers. Without GCC's early scheduling they are up to 4% slower.
+
+The stored water is now summed in vectors, and a hazard takes one division for four. Each had taken 6 to 7% of Malpasset. They were not timed apart. Whole commands with a chosen step, on one core of that Xeon, in turn:
+
+| seconds | Merewether | Test 8A | Malpasset | Carlisle |
+|---|---|---|---|---|
+| 0.3.0 | 9.2, 9.7, 8.9 | 27.0, 28.0, 27.2 | 12.5, 11.8, 12.1 | 47.2, 47.2, 46.9 |
+| now | 6.0, 6.1, 6.2 | 13.1, 12.8, 12.4 | 4.7, 4.3, 4.3 | 30.5, 30.4, 30.9 |
+
+That is 1.93 times as fast as a geometric mean, where it had been 1.85.
+
+The review of the step is cheap in these runs: 21 to 70 periods, whose copies take under 1%. Periods that are taken again cost more: 5.6, 9.4, 0.6 and 0.2% of the steps. The steps that stand use 94, 90, 86 and 95% of their limit.
+Each period still ends in a barrier of the whole job. To lose that, the survey must travel while the next period runs, which the stencil cannot yet do.

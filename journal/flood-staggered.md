@@ -95,6 +95,7 @@ It was 28 to 32% off on twelve seeds, against a limit of 30. Halving the lead ga
 | less where a cell slows its water, by shrinking the room for it | 25 to 29 | a chequerboard of 10 mm round an inflow: the depth then hangs on the velocity too steeply |
 | **the same as a weight** | 23 to 27 | nothing that we found |
 
+That weight later made [a current into a hollow swing](flood-local-steps.md#what-the-trials-found).
 Stoker's misfit fell from 4.0 to 2.8%, and Ritter's from 7.5 to 6.5%. One trial centred the depth before the onset of flow. A negative head then made a NaN, which lost 3e-5 of the water without a sign.
 
 `normal-0.01-oblique` fails on 5 of 24 seeds, at Froude numbers from 0.79 on. Its inflows arrive at rest, and a second-order solver raises the water as much, so we left the scheme alone.

@@ -59,6 +59,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 ## Crashes and slow machines
 
 - [From a silent crash to the next step](recovery.md)
+- [What a crash costs, and who replays](survivors.md)
 - [Whom to wait for, and who gets a spare](evictions.md)
 - [Slow machines give way to spares](slow-machines.md)
 - [One rule for a sick machine](sick-machines.md)

@@ -125,7 +125,7 @@ have synced, and the root and the voters record it as `output.causes`, at the pa
 - every log with values beyond the save has an author in that history (`rival_authors`). A failed start only copies its parent's log, so it has the parent as author and is no rival.
 
 A run that differs lists the rivals that it has seen, so each is told of once. Three more things follow from the rule. Voters record this mark also while lines are only kept, and leave the mark of lines as it was.
-An unprotected job marks its Zarr writes, and not only its lines. And the special case for a run that began from a halt is gone.
+An unprotected job marks its Zarr writes, and not only its lines, which no test covers. And the special case for a run that began from a halt is gone.
 
 Making output wait for the voters' records would close the last second too. It would put up to 15 more disks and a trip through the leaders' tree before each line and frame, to guard against
 a backup of three disks that was made in that very second. We left it, and the manual says so.

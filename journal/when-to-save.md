@@ -98,3 +98,7 @@ is taken removed three messages from its way. Neither gain was timed by itself.
 Each needs a total only for its output. Yet the 16 top seats exchanged 240 subtotals, sent totals down, and asked for what was 50 ms late, although
 far seats are routinely later than that. Subtotals of a closed round now go only to the first seat, which waits 0.5 s before it asks. That is 47 messages
 a superstep at `quarter` where there were 304, by count.
+
+## A line at every superstep
+
+With cheap saves, the aiming set the interval, and Young's rule did not. [survivors.md](survivors.md) has that, and the quicker estimate of the gap between crashes.

@@ -139,6 +139,8 @@ def test_a_restart_with_one_changed_cell_of_a_large_terrain_is_refused(
     heights[-3, 7] += 1
     write_raster(tmp_path / "new.tif", heights)
     (tmp_path / "new.tif").rename(tmp_path / "dem.tif")
-    job.crash_in_pod(1)
+    # Only the lost machine's workers start again, and no other reads that cell.
+    [holder] = [m for m in job.status()["machines"] if any(w["rank"] == 5 for w in m["workers"])]
+    job.signal_machine(holder)
     result = job.finish()
     assert result.status == 1 and f"{terrain} has changed" in result.stderr

@@ -35,3 +35,25 @@ Hosts are dealt around the pods, so a burst among neighbours is one crash in eac
 In an even ring partners are then mutual, which also halves the pairs that are fatal. The 15 voters were the first three seats of five pods, and so all among the first three hosts for each pod. They are now spread over all hosts.
 
 A random quarter of the fleet takes 8 of 15 voters with a chance of 1.7%. The job then waits for them, or for `--without-majority`.
+
+## Measured
+
+Agents were started by hand on one busy host, with four cores, a tiny state and no spare. The lost machines fell silent and lost their disks. Times run until the job steps again.
+
+| loss | machines | 0.3.0 | now |
+|---|---|---|---|
+| two ring neighbours | 9 | no resume without spares, and 62 to 76 s with them | 10 to 11 s, in two runs |
+| a pod | 9 | the same | 10 to 11 s, in one |
+| pod 0, with the keepers and all `--join` hosts | 9 | no resume | 13.1 s, in one |
+| a random quarter, with an archive | 16 | no resume | 1.1, 1.9 and 2.6 s. None of the three took both copies of a save, so none halted |
+
+`tests/faults/play_trace.py` played the [record of real faults](fault-campaigns.md) against `wet` on 400 cells square, as 10x10 with 4 spares. Its 400 nodes were folded onto the 104 agents, so up to 30 were away at once,
+and there was about one fault a second. One in ten killed a machine's workers again and again, and the others killed its agent and left its disk. All ran on four cores, with `--dead-after 1.5 --overload 2 --replace-slow off`.
+
+| steps | faults played, of 584 | halts | rough | calm | goodput | digest |
+|---|---|---|---|---|---|---|
+| 14,000 | 189: 142 crashes, 14 sicknesses, and the rest on hosts that were away | none seen | 172 s | 128 s | 74% | the calm run's |
+| 48,000 | 573: 467 crashes and 50 sicknesses | 1, with 7 s until the next plan | 552 s | not run on that fleet | about 75%, by the first row's pace | that of a calm run on 4 workers |
+
+The second forecast finished before the last 11 faults. It had 404 rollbacks, and 27 times a sick machine's seat moved. These goodputs flatter: on shared cores a lost machine takes no processor away,
+killed agents refuse connections and so are noticed at once, and other work disturbed the calm run.

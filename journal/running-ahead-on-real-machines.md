@@ -22,3 +22,8 @@ With a kernel this slow, MPI reaches 64 to 76% of the roofline. No runtime could
 
 One run under `storm` (seed 8111, 4,800 steps, digest unchecked) took 35.7 ms a step. Its eight crashes lost 8.4 s at the median, from 1.9 to 10.4. The flood still declared 1 ns a cell, so its supersteps were
 several times as long as planned. MPI's run under `storm` had not ended when the machines were given back.
+
+## The second question
+
+Twelve machines waited for only 9% of their time, so they cannot show a gain. At `quarter`, 48 machines waited for a fifth. What is the lead there, now that the threads share short legs better?
+And what does a crash cost, now that survivors go on and machines reach the store through envoys?

@@ -41,6 +41,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Observed values](observed-values.md)
 - [Python's views and loops](python-views-and-loops.md)
 - [Writing Zarr from uneven tiles](zarr-chunks.md)
+- [A stencil's fields are global arrays](fields-as-arrays.md)
+- [Rows, fetches and ghosts](rows-fetches-and-ghosts.md)
 - [Saving an unchanged program](program-images.md)
 - [The files of a program that knows nothing of replays](files-of-an-image.md)
 - [MPI's messages on supersteps](mpi-on-supersteps.md)
@@ -81,6 +83,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 ## The command
 
 - [Launching on other hosts](launching.md)
+- [Launching as a tree](launching-as-a-tree.md)
 - [Status is merged from the machines' own files](status-from-files.md)
 - [Output that is slow or fails](slow-readers.md)
 - [Trying faults on a user's program](drill-and-check.md)
@@ -94,6 +97,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [The stencil library on one host](stencil-on-one-host.md)
 - [More slack for a stencil: the deferred heart](stencil-slack.md)
 - [How a stencil is cut in space and time](stencil-tiling.md)
+- [Running ahead, and planners in a tree](stencil-running-ahead.md)
+- [Running ahead, on real machines](running-ahead-on-real-machines.md)
 
 ## The flood model
 
@@ -113,6 +118,9 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A first use of the daily cycle, from the manual alone](first-use-of-the-cycle.md)
 - [The margin in a chosen time step](time-step-margin.md)
 - [Exact pod edges, and what the ring costs](exact-pod-edges.md)
+- [Local time steps for deep water](flood-local-steps.md)
+- [Loading a forecast, and writing its results](flood-loading.md)
+- [Gauges and results reach rank 0 through the pods](flood-gathering.md)
 
 ## Testing
 

@@ -101,6 +101,20 @@ Several threads now take half a leg at a time.
 A machine's recent speed is now a mean over half of the time that a stride's steps take, up to 1.5 s. With an error of 2% left alone, and legs of 16 steps for 12, that gives 5.9 values at 93.7%.
 Small boxes kept their 91%.
 
+## On one host with 32 cores
+
+`box` under `pauses`, with AVX2, `85df54e1` in turn with `eae0e66e`. The flood's kernel also changed between the two. The host was busy in the first two rounds, in which the new commit's runs,
+which had MPI's among them, passed our time limit and left no report. This is the third round, and its step times were lost from the log, so no lead is known.
+
+| median machine | the census | now |
+|---|---|---|
+| `wet`: useful; idle; waiting | 80%; 4%; 0.4% | 77%; 12%; 0.6% |
+| `wet`: ns a cell; MB sent | 14.6; 80 | 15.9; 93 |
+| `heat3d`: useful; idle; waiting | 59%; 6%; 4% | 63%; 7%; 1% |
+| `heat3d`: ns a cell; MB sent | 0.77; 587 | 0.83; 527 |
+
+**Where cores are even and nobody waited, short legs only cost.** By those shares `wet` is about a tenth slower, and `heat3d` the same. With the census, `heat3d` took 54 ms a step, and MPICH 42.
+
 ## Barriers between advances
 
 The flood reviews its time step every 32 to 1,024 steps, between two advances. That is a superstep's end through which nobody runs ahead, and a flat barrier too.

@@ -148,7 +148,15 @@ The stored water is now summed in vectors, and a hazard takes one division for f
 | 0.3.0 | 9.2, 9.7, 8.9 | 27.0, 28.0, 27.2 | 12.5, 11.8, 12.1 | 47.2, 47.2, 46.9 |
 | now | 6.0, 6.1, 6.2 | 13.1, 12.8, 12.4 | 4.7, 4.3, 4.3 | 30.5, 30.4, 30.9 |
 
-That is 1.93 times as fast as a geometric mean, where it had been 1.85.
+That is 1.93 times as fast as a geometric mean, where it had been 1.85. On a quiet AMD EPYC with only AVX2 it is 1.59, where a noisier measurement had given 1.4:
+
+| seconds | Merewether | Test 8A | Malpasset | Carlisle |
+|---|---|---|---|---|
+| 0.3.0 | 9.1, 9.9, 9.7 | 25.6, 26.3, 26.3 | 11.6, 12.7, 11.9 | 46.9, 48.1, 48.1 |
+| now | 6.6, 7.1, 6.4 | 14.3, 14.9, 14.8 | 5.6, 5.1, 5.2 | 45.5, 45.2, 43.0 |
+| with three loops a face | 6.6, 6.8, 6.8 | 15.3, 15.2, 14.8 | 5.4, 5.1, 5.0 | 45.1, 45.2, 44.1 |
+
+There Test 8A takes 11 ns a cell and step. Four ports at 3 GHz would allow 4, so that processor may be far from its roofline. We do not know why.
 
 The review of the step is cheap in these runs: 21 to 70 periods, whose copies take under 1%. Periods that are taken again cost more: 5.6, 9.4, 0.6 and 0.2% of the steps. The steps that stand use 94, 90, 86 and 95% of their limit.
 Each period still ends in a barrier of the whole job. To lose that, the survey must travel while the next period runs, which the stencil cannot yet do.

@@ -22,15 +22,17 @@ Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
       allocator_(allocator),
       on_input_(std::move(on_input)),
       archive_(std::move(archive)),
-      reserve_(directory_ / kReserveFile) {}
-
-void Disk::prepare() const {
-  create_directories_durably(saves_.path());
-  saves_.remove_drafts();
+      reserve_(directory_ / kReserveFile) {
+  try {
+    create_directories_durably(saves_.path());
+    saves_.remove_drafts();
+  } catch (const std::system_error&) {
+    failure_to_open_ = std::current_exception();
+  }
 }
 
 void Disk::offer_to(Volunteer& self) const {
-  prepare();
+  if (failure_to_open_) std::rethrow_exception(failure_to_open_);
   RecordReading reading = read_record(directory_);
   SaveListing listing = saves_.verified_files();
   self.record = std::move(reading.record);
@@ -41,10 +43,7 @@ void Disk::offer_to(Volunteer& self) const {
 
 // On the disk's thread, since it may be for this disk that the machine was replaced.
 void Disk::set_files_aside() {
-  enqueue([this] {
-    prepare();
-    set_aside_ = saves_.labelled_files().files;
-  });
+  enqueue([this] { set_aside_ = saves_.labelled_files().files; });
 }
 
 void Disk::offer_archive_to(Volunteer& self) const {

@@ -51,7 +51,6 @@ class Disk {
  private:
   void write_record(const DiskRecord& record);
   DiskRecord last_record(Round printed);
-  void prepare() const;
   Archive& watched_archive();  // on the disk's thread
   void enqueue(std::function<void()> task);
   void answer(Input input);
@@ -63,6 +62,8 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
+  // A machine that was replaced for its disk returns all the same, to be kept out.
+  std::exception_ptr failure_to_open_;
   std::optional<std::string> failure_to_save_;
   std::optional<DiskRecord> wanted_;  // the last that it was asked to write
   RecordGuard guard_;                 // of that one

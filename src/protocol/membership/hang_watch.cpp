@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kLookGap = 3 * kHeartbeat;
 constexpr int kFarLonger = 10;
 
+bool is_in_a_round(const SeatWorkers& workers, const Shape& shape) {
+  bool any = false;
+  for (const Level level : shape.levels()) any = any || workers.exchange(level).outstanding();
+  return any;
+}
+
 // In steps so coarse that a change is worth telling the whole job.
 void note_length(Duration stretch, Duration& longest) {
   if (stretch < 1s) return;
@@ -31,7 +37,9 @@ void HangWatch::think(bool has_the_pod_an_idle_seat) {
     JobDecisions& decisions = context_.decisions;
     Duration& longest = stretch.is_the_start ? decisions.longest_start : decisions.longest_step;
     if (!busy || stretch.ordinal != fresh.ordinal) {
-      note_length(context_.now - stretch.began, longest);
+      // If it still waits in the same round, its readers have only stopped asking.
+      if (stretch.ordinal != fresh.ordinal || !is_in_a_round(workers, settings.shape))
+        note_length(context_.now - stretch.began, longest);
       stretch = {fresh.ordinal, context_.now,
                  stretch.is_the_start && stretch.ordinal == fresh.ordinal};
       continue;
@@ -49,14 +57,12 @@ void HangWatch::think(bool has_the_pod_an_idle_seat) {
 // One that has arrived at a round may compute on, but must answer reads once it waits.
 std::optional<Rank> HangWatch::find_busy_worker(Seat seat, const SeatWorkers& workers) const {
   if (workers.condition().done) return std::nullopt;
-  bool is_in_a_round = false;
-  for (const Level level : context_.settings.shape.levels())
-    is_in_a_round = is_in_a_round || workers.exchange(level).outstanding();
+  const bool has_arrived = is_in_a_round(workers, context_.settings.shape);
   const std::uint64_t slowest = workers.spread().slowest.ordinal();
   for (const Rank rank : context_.seating.ranks(seat)) {
     if (sources_.reads.holds_up(rank) || sources_.causes.holds_up(rank)) continue;
     const Position& position = workers.position_of(rank);
-    if ((!is_in_a_round && position.ordinal() == slowest) ||
+    if ((!has_arrived && position.ordinal() == slowest) ||
         sources_.read_server.awaits(rank, position.levels.back().sent))
       return rank;
   }

@@ -35,3 +35,16 @@ A pod's member now sends no views, and sends figures once a second. Leaders send
 ## Names
 
 The launcher could pass addresses instead of names. But on many clusters a name leads the login node to the slow network, and the hosts to the fast one. So a host uses the launcher's address only for a name that it does not know.
+
+## Measured
+
+`tests/launch/measure_tree.py` made 520 hosts on one machine with 32 cores, each with its own network, folder and sshd. In one run, the job's first line came 9.0 s after the command, and all lines and results arrived.
+The launching machine spent 11 s of processor time on the start. It then had 58 logins, 637 processes, 1.2 GiB and 0.7 busy cores.
+
+## What remains
+
+The logins no longer grow with the fleet, but the stand-ins do: by projection 10 GiB and five cores at 4,096 hosts. Half of that time is each stand-in's writing of its report, once a second.
+Ending that takes the option that was passed over above, one stand-in and one report for a block.
+
+With `--resume-attempts`, the launcher starts all agents again, with silent hosts last. Agents could resume in place, as they do under `--join`, and would then need no launcher for it. But `--collect`
+takes any run that is newer than its launch's for a history that was given up, so it must first learn that a launch can hold several runs.

@@ -27,3 +27,19 @@ several times as long as planned. MPI's run under `storm` had not ended when the
 
 Twelve machines waited for only 9% of their time, so they cannot show a gain. At `quarter`, 48 machines waited for a fifth. What is the lead there, now that the threads share short legs better?
 And what does a crash cost, now that survivors go on and machines reach the store through envoys?
+
+## The second answer: a loss
+
+`quarter`, `wet`, `pauses`, 1,600 steps, seeds 8201 to 8203. All nine runs gave one digest. The roofline of the newer kernel, which MPI had too, was 15.2 ms a step, or 5.05 ns a cell and core.
+The older kernel's was not measured on these machines, and MPI's setting was not searched.
+
+| | ms a step, by round | useful | idle or taken | waiting | planning | MB sent | ns a cell in place |
+|---|---|---|---|---|---|---|---|
+| one leg a superstep, `de916ea8` | 21.0, 23.7, 20.6 | 61% | 11% | 13% | 0.9% | 275 | 4.76 |
+| running ahead, `3956bcae` | 25.1, 26.1, 26.1 | 67% | 17% | 5% | 2.6% | 407 | 5.93 |
+| MPICH, an exchange every 32 steps | 26.3, 29.3, 27.8 | | | | | | |
+
+A greater share of the time is useful, but a cell takes a quarter longer, so the step is a fifth slower. The scheme had changed between the two commits as well, so these runs cannot tell how much of that is the stencil's.
+
+Under `storm` (seed 8211, 4,800 steps, one run each) Polder took 34.1 ms a step and MPICH 56.5. MPICH did not finish within its 240 s, so the digest is unchecked.
+Polder's eight crashes lost 4.7 s at the median, from 1.9 to 10.6. MPICH's lost 12.6, from 9.0 to 22.5.

@@ -162,11 +162,11 @@ def test_the_mark_outlasts_the_disk_of_the_root(dice):
 
 def test_a_resume_says_so_if_all_holders_of_the_values_were_restored(dice, tmp_path):
     folder = cut_at(dice, 3).directory
-    holders = [log.parent.name for log in folder.glob("m*/.polder-causes")]
-    assert len(holders) == 3
+    assert len([*folder.glob("m*/.polder-causes")]) == 3
     copy_over(folder, tmp_path / "backup")
     cut_at(dice, 9)
-    for name in holders:
+    # If the root dies a moment before the others, its successor gives the log to one more disk.
+    for name in [log.parent.name for log in folder.glob("m*/.polder-causes")]:
         shutil.rmtree(folder / name)
         (tmp_path / "backup" / name).rename(folder / name)
     last = dice(UNSAVED).finish()

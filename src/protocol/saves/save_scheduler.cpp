@@ -26,6 +26,8 @@ void SaveScheduler::think(const Burden& burden) {
   if (context_.settings.shape.depth() > 1) detach_line(burden);
   relieve_logs();
   park();
+  std::optional<SavePoint>& torn = orders_.torn;
+  if (torn && (orders_.save_at == torn || orders_.relief_at.contains(*torn))) torn.reset();
 }
 
 void SaveScheduler::name_save() {
@@ -35,9 +37,12 @@ void SaveScheduler::name_save() {
     if (orders_.base.position[named->level].superstep >= named->superstep) {
       save_point_picker_.note_hit();
     } else if (ordinal(orders_.base) > base_when_named_ && !move_) {
-      // A line came first, and so the workers have dropped the order. Some may have obeyed it.
+      // A line came first, and so the workers have dropped the order. Some may have obeyed it, or
+      // may yet, if it reached them just after the line.
       if (!passed && named->level == level) return;
-      if (passed && orders_.find(*named) == nullptr) orders_.torn = named;
+      const bool all_may_save =
+          named->level == kJobLevel || context_.save_interval(named->level) > 0;
+      if ((passed || !all_may_save) && orders_.find(*named) == nullptr) orders_.torn = named;
     } else if (passed && orders_.find(*named) == nullptr) {
       save_point_picker_.note_miss();
       orders_.torn = named;

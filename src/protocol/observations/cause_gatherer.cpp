@@ -194,7 +194,7 @@ void CauseGatherer::take(const Contact& from, cause::Receipt receipt) {
 
 void CauseGatherer::note_synced() {
   const auto has_some = [](const auto& one) { return one.second.synced.has_value(); };
-  if (!holders_.empty() && std::ranges::all_of(holders_, has_some)) {
+  if (holders_.size() >= context_.copies_needed() && std::ranges::all_of(holders_, has_some)) {
     CauseExtent& all = synced_.emplace(holders_.begin()->second.synced.value());
     for (const auto& [id, holder] : holders_) {
       all.round = std::min(all.round, holder.synced.value().round);

@@ -228,7 +228,9 @@ bool Observations::takes(Rank rank, FromWorker& message) {
   }
   if (!observes_ || !keeps_its_turn(message)) return false;
   const std::uint64_t log_end = logs_.at(seat).end();
-  if (!waiting_.contains(seat) && is_held(seat, log_end)) return false;
+  // The worker's exit must not overtake its last word, which tells nobody of a value.
+  const bool is_last = std::holds_alternative<from_worker::Done>(message);
+  if (!waiting_.contains(seat) && (is_last || is_held(seat, log_end))) return false;
   waiting_[seat].push_back({{rank, std::move(message)}, log_end});
   return true;
 }

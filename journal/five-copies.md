@@ -107,3 +107,8 @@ go by the last job superstep too.
 The first line came right after the program's first superstep, with no memory warmed, and stalled for 380 ms. Its
 clock now starts when the workers first move. The second save could come 0.3 s after the first had counted, and
 stalled for about 200 ms. The program's start takes no memory, so its stock is now taken right after the first.
+
+## An order that crossed a line
+
+Other changes shifted the simulator's timing, and its count then found one of the untraced sixth copies. An order for a pod save reached one worker just after it had saved a line, so that worker alone obeyed it.
+The leader had dropped the order by then, and never named the save as torn. It now does so as it drops the order. Our first fix did that for every order, and made a pod drop its part of a fixed line, on which the job then stood still.

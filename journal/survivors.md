@@ -52,6 +52,9 @@ A collective since the save restarts the pod too, so a forecast with a chosen ti
 The simulator's random programs seldom leave a pod's rounds empty. So seeds from 10¹² on run a program that swaps as a stencil does, and checks packets, observed values and lines.
 1,600 such schedules passed, with about two kept seats in each. Two later tripped the check on restarts, which did not know that a pod that resumes short of machines hands ranks back.
 
+The full run of 10,000 random programs then found a real bug, in seed 1639. A survivor passed the job's last round just after the new view. Its word that it was done waited for the new partner to have
+its observed values, so its exit came first, and failed the job. That word no longer waits.
+
 ## What it gained
 
 `bench-uneven` plays machines whose kernel sleeps, so a replay cannot borrow idle cores. It has next to no state and no digest, so it shows the protocol's share alone. The three builds ran side by side on four busy cores:

@@ -10,7 +10,7 @@ from scripted import PYTHON_ENV, script
 PROGRAM = """
     import os, time
     open(f"started-{{job.rank}}-{{os.getpid()}}", "w").close()
-    grid = polder.Stencil(job, "grid", (60, 60), 1, exchange_every=2)
+    grid = polder.Stencil(job, "grid", (60, 60), 1, exchange_every=2, access=polder.Access.{access})
     cells, total = grid.field(np.int64), job.state("total", np.int64)
 
     def kernel(part, is_second=False):
@@ -39,13 +39,16 @@ def serial_total():
     return cells.sum()
 
 
-@pytest.mark.parametrize("collectives, restarts", [(0, 1), (1, 3)])
+# With open fields, each advance begins with a boundary of all workers.
+@pytest.mark.parametrize(
+    "access, collectives, restarts", [("CLOSED", 0, 1), ("CLOSED", 1, 3), ("OPEN", 0, 3)]
+)
 def test_survivors_keep_their_state_unless_the_pod_has_met_since_its_save(
-    start_job, tmp_path, monkeypatch, collectives, restarts
+    start_job, tmp_path, monkeypatch, access, collectives, restarts
 ):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "gate").touch()
-    command = script(tmp_path, PROGRAM.format(collectives=collectives))
+    command = script(tmp_path, PROGRAM.format(access=access, collectives=collectives))
     options = "--shape 2x3 --local 6 --spares 1 --save-every job=1000 --save-every pod=1000"
     job = start_job(f"{options} --dead-after 20", *command, env=PYTHON_ENV)
     wait_until(lambda: len([*tmp_path.glob("arrived-*")]) == 6, "the gate")

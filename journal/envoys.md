@@ -39,7 +39,7 @@ Fleets of up to 256 machines ran other code than larger ones, so ordinary tests 
 ## What we got wrong
 
 - **A follower that had left was told for 5 s more, and blocks were not the pods.** At 256 simulated machines the worst had 129 links at rest, and the mean traffic was 95 KB/s.
-  With a goodbye, and seats dealt by the host list, the worst of 1,024 has 76 and the mean is 56 KB/s. We did not measure the two changes apart.
+  With a goodbye, and seats dealt by the host list, those are 69 and 53 KB/s. We did not measure the two changes apart.
 - **A keeper tried its own member only at every third attempt.** The other two went through envoys and came back to it. With one keeper and a third of all calls lost,
   one schedule of 5,000 halted (seed 1395). Every attempt now also goes to the machine's own member.
 - **We shortened the wait before others take over the copies of inputs,** as described below.
@@ -65,7 +65,7 @@ A flood on a GeoTIFF caused 7,959, 24,056 and 56,726 watch events on 32, 64 and 
 
 With only the first two, 1,040 agents had a plan 7.3 s after the first was launched, and then halted: a machine could not tell the store of an input for 60 s.
 A trace at 65 agents showed that the 3.4 MB of small inputs took 6 s to store on the keepers' shared core. The others waited at most 6 s at 1,024 machines before they all sent the same chunks.
-We took that for the cause, without a trace at full size.
+We took that for the cause, without a trace at full size. With all four changes, the same fleet started, and stored 988 records of 416 KB in all.
 
 **Every machine still hears every digest,** and keeps it in its saves: 16 bytes for each block of the terrain. We weighed keys for ranges of blocks, which only their readers would list.
 By arithmetic that is 100,000 calls at 4,096 machines, which is worse. The remaining way is for keepers to compare parts in memory, and for a save to hold only its seat's.
@@ -80,6 +80,16 @@ A job on one host listened for 0.3 s for a live run, which its lock rules out. A
 |---|---|---|---|---|
 | before | 1.14, 0.80 | 0.42, 0.43 | 1.78, 1.38 | 1.67, 1.49 |
 | after | 0.70, 0.58 | 0.13, 0.12 | 0.92, 0.77 | 0.97, 0.92 |
+
+## 1,040 agents on one host
+
+[Scaling](../docs/scaling.md#on-one-host) has the one run. It misses the goals of 2 s of CPU and 150 peers for a keeper's start, with 13.9 s and 173.
+
+- The plan came after 7 s, so joining took at most 7 s of the core that the three keepers shared. The rest came while the workers loaded. We have no profile of it.
+- The join hosts were the first hosts of the list, and so also envoys of three blocks. Envoys whose join host is silent for 2 s greet the others too.
+- The test then waited for ever, because it had frozen the root whose status it followed. The job itself had recovered, and went on to three job saves.
+- In that recovery, pod 0 evicted five live machines in neighbouring seats, after 10 s of silence. We do not know why.
+- With cold links on one core, a join host was no founder in two resumes of twenty, probably because the others wait only 0.5 s for it. The store then had two voters until it had healed.
 
 ## What still depends on the fleet's size
 

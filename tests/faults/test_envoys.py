@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import statistics
 import time
 
 import pytest
@@ -40,7 +41,8 @@ def live_through_faults(fleet, options, command, reached):
     status = root.wait_for(lambda s: is_protected(s) and s["superstep"] > 0, "the start")
     reached("start", status)
 
-    victims = {max(seated(status, pod["id"])) for pod in status["pods"]}
+    # Neither a join host nor the root, whose status this follows.
+    victims = {statistics.median_high(seated(status, pod["id"])) for pod in status["pods"]}
     for victim in victims:
         os.killpg(fleet.agents[victim].launcher.pid, signal.SIGSTOP)
     status = root.wait_for(

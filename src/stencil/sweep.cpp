@@ -15,9 +15,6 @@ constexpr Index kTileColumns = 512;
 constexpr Index kSolidTileBytes = 2 << 20;
 constexpr Index kSolidTileColumns = 1024;
 
-// A small box has lower tiles, so that each thread finds about two.
-constexpr Index kLeastSharedRows = 8;
-
 constexpr Index kVectorCells = 16;
 
 // A thread takes so many steps of a tile at once. Where tiles are few, short runs let threads
@@ -51,10 +48,7 @@ std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
   cut(2, is_solid ? kSolidTileColumns : kTileColumns, kVectorCells);
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
                      std::max(tiling.size[2], kTileColumns / 3);
-  const Index rows_to_share =
-      zone.owned.extent(1) * ceiling_of(zone.owned.extent(2), tiling.size[2]);
-  const Index shared_rows = std::max(kLeastSharedRows, rows_to_share / (2 * threads - 1));
-  cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : std::min(rows, shared_rows), 1);
+  cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
   cut(0, rows / tiling.size[1], 1);
   tiling.steps_together = tiles >= kManyTilesForEachThread * threads ? kLongRun : kShortRun;
   tiling.counts[3] = ceiling_of(leg_.steps, tiling.steps_together);

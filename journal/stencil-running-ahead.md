@@ -19,14 +19,14 @@ Neither gives a forecast's speed. Both give the share of the played cores' arith
 - A model in virtual time drove the real planners, schedule and `next_growth`, with volumes in place of cells. It was within 3 points of the first rig in both cases that we compared. It was not kept.
 
 Neither plays cores that share hardware, where a thread that waits lends its time to its sibling. The deferred heart's model was too hopeful, perhaps for that reason.
-The rig's pauses stop the kernel and not the agent, and its halos are nearly empty. [The one run on real machines](#on-twelve-real-machines) showed what else it leaves out.
+The rig's pauses stop the kernel and not the agent, and its halos are nearly empty. [Real machines](#on-twelve-real-machines) showed what else it leaves out.
 
     polder run --shape 8x6 --local 48 --dead-after 10 -- bench-uneven --seed 101
 
 | seed | 1 | 101 | 102 | 103 |
 |---|---|---|---|---|
 | the census | 63.3% | 59.6% | 60.2% | 59.9% |
-| now | 88.1% | 87.8% | 86.5% | 83.3% |
+| the first version | 88.1% | 87.8% | 86.5% | 83.3% |
 
 The constants were chosen on the model's seeds 1 to 4.
 
@@ -82,7 +82,7 @@ Each worker still computes the equal cuts of the whole fleet, a few times as it 
 
 The first version ran at `trial`, with two cores a machine, on `wet` under `pauses`. **It gained nothing.** In two rounds a step took 20.6 and 19.1 ms, the census 17.7 and 19.5, and MPICH 17.6 and 20.5,
 for a roofline of 13.3. Waiting fell from 9% to 2%. But idle cores rose from 12% to 22%, the bytes sent from 348 to 556 MB, and a cell from 4.55 to 5.06 ns.
-The rig has one thread a machine and free bytes, so it had shown neither. What follows has not been run on real machines.
+The rig has one thread a machine and free bytes, so it had shown neither.
 
 **Idle cores.** Each thread keeps to a column of tiles. A long leg had several runs of steps, so two threads could share the last column. A short leg has one run, and left that column, and every thin ring, to one thread.
 Columns now advance together, each a twelfth of its length behind the one before. On two machines of two cores, with another program taking each core for 2 ms in about 14:
@@ -114,6 +114,25 @@ which had MPI's among them, passed our time limit and left no report. This is th
 | `heat3d`: ns a cell; MB sent | 0.77; 587 | 0.83; 527 |
 
 **Where cores are even and nobody waited, short legs only cost.** By those shares `wet` is about a tenth slower, and `heat3d` the same. With the census, `heat3d` took 54 ms a step, and MPICH 42.
+
+Small floods on all 32 threads took 1.3 s (150 cells square, 8,000 steps) and 1.9 to 2.6 s (400, 4,000), against 0.9 to 1.1 and 1.3 to 1.7. That commit gave them tiles of as few as 8 rows,
+which we then took out again, though the run does not show that they were the cause. Either way they use only a small part of 32 cores.
+
+## On 48 real machines
+
+At `quarter`, on `wet` under `pauses`, `3956bcae` took 25.1, 26.1 and 26.1 ms a step. The census took 21.0, 23.7 and 20.6 with an earlier kernel, and MPICH 26.3, 29.3 and 27.8, for a roofline of 15.2.
+**So it was slower than the census,** though part of that is the kernel. Waiting fell from 13% to 5%. But idle cores rose from 11% to 17%, planning from 0.9% to 2.6% and the bytes by half, and a cell in place took 1.17 times its time in the cache.
+
+We had charged a leg one step for its pass over memory, and nothing for its threads' waits, which gave legs of 16 steps. It is now charged two, and three more with several threads. Those are round numbers from these losses.
+They give legs of about 40 steps at `quarter`. On two machines of two cores with such boxes, on a busy host, three rounds in turn:
+
+| legs | s | ns a cell |
+|---|---|---|
+| as they were | 6.7, 6.9, 7.2 | 7.0, 7.1, 7.5 |
+| now | 6.4, 7.2, 7.0 | 6.8, 7.6, 7.2 |
+| of 140 steps | 6.3, 7.1, 6.7 | 6.6, 7.6, 7.1 |
+
+That is within the noise, and **the change has not been run on real machines.** The rig gives 85.5, 87.1 and 86.0% with it, for seeds 101 to 103.
 
 ## Barriers between advances
 

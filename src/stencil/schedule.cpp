@@ -19,7 +19,11 @@ constexpr Index kMostLegs = 16;
 constexpr Seconds kExchange{0.002};
 
 // Stepping from memory takes about this much longer than from the cache, once in each leg.
-constexpr double kStepsForMemory = 1;
+constexpr double kStepsForMemory = 2;
+
+// Threads lose about so many more in each leg, as they wait for each other at the ends of its
+// zones.
+constexpr double kStepsForThreads = 3;
 
 // The cuts follow a change of speed some legs later. That costs this share of the time for each
 // second of a leg.
@@ -57,9 +61,11 @@ Box3 innermost_box(const Grid& grid, const Teams& teams) {
 }
 
 // What legs so long add to the time of a step, as a share of it.
-double overhead(std::span<const Index> extents, Index reach, Seconds step_time, Index steps) {
+double overhead(std::span<const Index> extents, Index reach, Seconds step_time, int cores,
+                Index steps) {
   const auto length = static_cast<double>(steps);
-  const double fixed = (kExchange / step_time + kStepsForMemory) / length;
+  const double lost_steps = kStepsForMemory + (cores > 1 ? kStepsForThreads : 0);
+  const double fixed = (kExchange / step_time + lost_steps) / length;
   if (extents.empty()) return fixed;
   double gaps = 0;  // their share of the leg's work
   for (const Index extent : extents) {
@@ -70,11 +76,12 @@ double overhead(std::span<const Index> extents, Index reach, Seconds step_time, 
   return fixed + edges + unevenness + kLagLoss * length * step_time.count();
 }
 
-Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time) {
+Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time, int cores) {
   Cadence best;
-  const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, steps); };
+  const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, cores, steps); };
   const auto most_steps = static_cast<Index>(std::min(kLongestSuperstep / step_time, 1e9));
-  for (Index steps = 2; steps <= std::min(kMostLegSteps, most_steps); ++steps) {
+  const Index least_legs = extents.empty() ? 1 : 2;
+  for (Index steps = 2; steps <= std::min(kMostLegSteps, most_steps / least_legs); ++steps) {
     if (cost(steps) < cost(best.leg_steps)) best.leg_steps = steps;
   }
   if (extents.empty()) return best;
@@ -148,9 +155,9 @@ Course Schedule::course(const AdvanceCall& call) const {
 Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options) {
   const Box3 box = innermost_box(grid, teams);
   const std::vector<Index> extents = cut_extents(grid, box);
-  const Seconds step_time =
-      options.cell_time * box.size() / std::min(teams.size(0), kExpectedCores);
-  const Cadence best = best_cadence(extents, grid.reach, step_time);
+  const int cores = std::min(teams.size(0), kExpectedCores);
+  const Seconds step_time = options.cell_time * box.size() / cores;
+  const Cadence best = best_cadence(extents, grid.reach, step_time, cores);
   const bool is_given = options.exchange_every && teams.pod_count() > 1;
   const Cadence planned = is_given ? Cadence{*options.exchange_every} : best;
   const Index legs_to_fit = PlannerTree::legs_to_fit(teams.count());

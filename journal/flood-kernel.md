@@ -156,7 +156,17 @@ That is 1.93 times as fast as a geometric mean, where it had been 1.85. On a qui
 | now | 6.6, 7.1, 6.4 | 14.3, 14.9, 14.8 | 5.6, 5.1, 5.2 | 45.5, 45.2, 43.0 |
 | with three loops a face | 6.6, 6.8, 6.8 | 15.3, 15.2, 14.8 | 5.4, 5.1, 5.0 | 45.1, 45.2, 44.1 |
 
-There Test 8A takes 11 ns a cell and step. Four ports at 3 GHz would allow 4, so that processor may be far from its roofline. We do not know why.
+There Test 8A takes 11 ns a cell and step. Four ports at 3 GHz would allow 4, so that processor may be far from its roofline. We do not know why. We guessed at masked stores and its smaller first cache, and it is neither:
+
+| ns a cell of `wet`, in skewed tiles | three runs |
+|---|---|
+| one loop for both faces, as it was | 8.88, 8.95, 8.76 |
+| **now** | 8.96, 9.10, 9.02 |
+| with no masked stores | 9.06, 9.20, 9.07 |
+| in panels of 176 columns | 9.39, 9.51, 9.42 |
+| with no early fetches, and both axes in one function | 8.79, 8.88, 8.88 |
+
+`basin` went from 3.71, 3.76 and 3.72 to 3.50, 3.68 and 3.51.
 
 The review of the step is cheap in these runs: 21 to 70 periods, whose copies take under 1%. Periods that are taken again cost more: 5.6, 9.4, 0.6 and 0.2% of the steps. The steps that stand use 94, 90, 86 and 95% of their limit.
 Each period still ends in a barrier of the whole job. To lose that, the survey must travel while the next period runs, which the stencil cannot yet do.

@@ -32,6 +32,9 @@ One step of `coast`, with all its results and no frames, on four cores of an idl
 
 We do not know why the first run of 410 million took 58 s. It was the first to touch that much of a fresh machine's memory.
 
+**A whole forecast misses its target of 5 times.** On the same cores, 90 s of `coast` with 41 million cells, seed 21 and four frames took 83.2, 81.6 and 83.4 s with 0.3.0, and now 30.1, 27.6 and 27.3 s.
+That is 2.8 to 3.1 times, mostly from loading, so a longer forecast gains less. Local time steps cut 420 steps to 143, but each costs more. In a profile, `memcmp`, `memmove` and `memset` have 21% of the samples.
+
 ## What each change gained
 
 **Most of the factor of 11 is not this entry's work.** By a profile, 0.3.0 spent 63% of this run searching the ground for gaps and crests, which the staggered scheme does not need.
@@ -82,7 +85,7 @@ one rate for each pixel in each band of like rows, and a dry tile holds nothing.
 | pixels of 1 km | 42.7, 45.4, 45.4 | 1,341 |
 | on the terrain's grid | 46.9, 47.2, 46.4 | 1,432 to 1,451 |
 
-With periods of only 90 steps, fine rain cost 1.12 times as much from classic netCDF, 1.21 from Zarr and 1.19 from compressed netCDF, in one run each on the busy host. A faster step raises all these ratios.
+With periods of only 90 steps, fine rain cost 1.12 times as much from classic netCDF, 1.21 from Zarr and 1.19 from compressed netCDF, in one run each on the busy host. With local time steps, 600 s of 4 million cells gave 1.00 and 1.12 times the time, and 1.04 times the memory, in two pairs of runs there.
 
 Each grid is still decoded twice. The first time is the check that finds a hole in hour 29 before the first step, and 30 hours of fine grids fit no memory. The check could note which tiles are dry,
 to skip them later. We reckoned that at 3% of a run, and a mistake in it would give each machine other rain.

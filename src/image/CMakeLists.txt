@@ -8,7 +8,7 @@ file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names}")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(polder-image ${sources})
 target_include_directories(polder-image PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(polder-image PRIVATE polder_worker Threads::Threads)
+target_link_libraries(polder-image PRIVATE polder_worker polder_os Threads::Threads)
 set_target_properties(polder-image PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                               ${PROJECT_BINARY_DIR}/lib/polder)
 install(TARGETS polder-image RUNTIME DESTINATION lib/polder)

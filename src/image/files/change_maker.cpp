@@ -65,6 +65,7 @@ long ChangeMaker::change_content(const Change& change) {
 }
 
 long ChangeMaker::make_one(const Change& change) {
+  undo_.note_before(change);
   const char* const path = change.path.c_str();
   const char* const text = change.text.c_str();
   switch (change.kind) {

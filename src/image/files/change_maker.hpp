@@ -7,8 +7,7 @@
 // - The receipt fits this disk. Nothing is done, since later changes may lie on top.
 // - It does not. The changes are made again, at the offsets that the receipt gives.
 // - There is none, and the batch is *in doubt*: any part of it may have been made. No rank has
-// built
-//   on it, so it is made again, except for appends that are found in the file.
+//   built on it, so it is made again, except for appends that are found in the file.
 #pragma once
 
 #include "image/files/written_files.hpp"
@@ -23,7 +22,7 @@ struct Receipt {
 
 class ChangeMaker {
  public:
-  ChangeMaker(WrittenFiles& written, std::uint64_t run) : written_(written), run_(run) {}
+  ChangeMaker(WrittenFiles& written, UndoLog& undo, std::uint64_t run) : written_(written), undo_(undo), run_(run) {}
 
   // These throw if a file cannot be written.
   Receipt make(std::span<const Change> changes, bool is_in_doubt);
@@ -41,6 +40,7 @@ class ChangeMaker {
   void note(const Change& change, const Outcome& outcome);
 
   WrittenFiles& written_;
+  UndoLog& undo_;
   std::uint64_t run_;
   std::set<std::string> remade_;  // by this process, which must then make all later changes too
   // Changes of these could not be replayed. That is harmless if they have been renamed or removed.

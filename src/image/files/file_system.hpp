@@ -12,8 +12,8 @@ struct NeedsBoundary {};
 
 class FileSystem {
  public:
-  FileSystem(ObservedLog& log, AddressSpace& memory, std::uint64_t run)
-      : log_(log), written_(memory), maker_(written_, run) {}
+  FileSystem(ObservedLog& log, AddressSpace& memory, UndoLog& undo, std::uint64_t run)
+      : log_(log), written_(memory, undo), maker_(written_, undo, run) {}
 
   FileStatus status(const std::string& path, bool follows_links = true);
   long access(const std::string& path, int mode);
@@ -49,6 +49,7 @@ class FileSystem {
   Receipt release(const std::optional<Receipt>& earlier, bool is_replaying);
 
   void restore() { written_.bring_folders(); }
+  std::vector<std::string> grown() const { return written_.grown(); }
   void finish() { maker_.require_none_lost(); }
 
   // A save comes after a release, so nothing is held.

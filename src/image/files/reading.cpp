@@ -74,13 +74,15 @@ std::string list_folder(FileSystem& disk, const std::string& path) {
     const int count = ::scandir(path.c_str(), &entries, nullptr, ::alphasort);
     for (dirent* const found : std::span(entries, std::max(count, 0))) {
       const std::string name = found->d_name;
+      const unsigned char type = found->d_type;
+      std::free(found);
+      if (name.starts_with(kUndoPrefix)) continue;
       dirent entry{.d_ino = number_of_path(fmt::format("{}/{}", path, name)),
-                   .d_type = found->d_type};
+                   .d_type = type};
       name.copy(entry.d_name, name.size());
       entry.d_reclen = round_up(offsetof(dirent, d_name) + name.size() + 1, alignof(dirent));
       entry.d_off = listing.size() + entry.d_reclen;
       listing += chars_in(core::bytes_of(entry).first(entry.d_reclen));
-      std::free(found);
     }
     std::free(entries);
     return listing;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/syscall.h>
 
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
@@ -36,6 +37,10 @@ std::uint64_t identity_of_folder(const std::string& folder) {
 
 Descriptor open_to_read(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+}
+
+Descriptor open_unseen(const std::string& path) {
+  return Descriptor(static_cast<int>(::syscall(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
 long read_into(const Descriptor& file, std::uint64_t offset, std::span<char> room) {

@@ -38,6 +38,8 @@ std::uint64_t identity_of_folder(const std::string& folder);
 inline long or_error(long result) { return result < 0 ? -errno : result; }
 
 Descriptor open_to_read(const std::string& path);
+// The same for the host's own ends, so that the file does not become an input of the job.
+Descriptor open_unseen(const std::string& path);
 
 // They stop short only at the file's end, or at an error.
 long read_into(const Descriptor& file, std::uint64_t offset, std::span<char> room);

@@ -107,12 +107,21 @@ bool WrittenFiles::bring(const std::string& path) {
     const bool has_grown = !file.copy && now.changed_ns >= then.changed_ns && now.size > then.size;
     if (!has_grown && (!now.follows(then) || now.size < then.size)) {
       if (!file.copy) return false;
+      undo_.note_before({kResize, path});
       const Descriptor out(
           ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, then.mode & ACCESSPERMS));
       if (!out || write_at(out, 0, file.copy->bytes()) < 0) checked(-1, "cannot write " + path);
     }
   }
   return file.is_here = true;
+}
+
+std::vector<std::string> WrittenFiles::grown() const {
+  std::vector<std::string> paths;
+  for (const auto& [path, file] : files_) {
+    if (status_of(path).size > file.last.after.size) paths.push_back(path);
+  }
+  return paths;
 }
 
 void WrittenFiles::refuse_lost(const std::string& path) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "image/files/change.hpp"
+#include "image/files/undo_log.hpp"
 #include "image/machine/image_buffer.hpp"
 
 namespace polder::image {
@@ -14,7 +14,7 @@ std::string renamed(const std::string& path, const std::string& from, const std:
 
 class WrittenFiles {
  public:
-  explicit WrittenFiles(AddressSpace& memory) : memory_(memory) {}
+  WrittenFiles(AddressSpace& memory, UndoLog& undo) : memory_(memory), undo_(undo) {}
 
   bool has(const std::string& path) const { return files_.contains(path); }
   void note(const Change& change, const Outcome& outcome);
@@ -28,6 +28,7 @@ class WrittenFiles {
   bool bring(const std::string& path);
   void note_here(const std::string& path) { files_[path].is_here = true; }
   FileStatus last_status(const std::string& path) const { return files_.at(path).last.after; }
+  std::vector<std::string> grown() const;  // since this rank last wrote them
 
   // Throws UsageError.
   [[noreturn]] static void refuse_lost(const std::string& path);
@@ -50,6 +51,7 @@ class WrittenFiles {
   void rename(const std::string& from, const std::string& to);
 
   AddressSpace& memory_;
+  UndoLog& undo_;
   std::map<std::string, File> files_;
   std::set<std::string> folders_;
   std::uint64_t home_ = identity_of_folder(".");

@@ -53,6 +53,7 @@ void Host::run() try {
   threads_.set_states(saved ? restore(*saved)
                             : std::vector{load(program_, worker_.job_id(), memory_, code_)});
   rounds_.begin();
+  undo_.settle([this] { return disk_.grown(); });
   begin_superstep();
   threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
 } catch (const std::exception& error) {
@@ -61,6 +62,7 @@ void Host::run() try {
 
 std::string Host::save() {
   files_.prepare_save();
+  undo_.note_save();
   Encoder out;
   out.frame.header = kFormat;
   out(threads_.stop_all(), *this);

@@ -32,6 +32,8 @@ class Rounds {
   void begin();
   void pass(Activity own);
   core::StepId step() const { return pod_step_ != core::StepId{} ? pod_step_ : job_step_; }
+  // How many supersteps the pod has passed since the job's last.
+  Index of_pod() const { return pod_step_ != core::StepId{} ? pod_supersteps_ : 0; }
 
   void send(int rank, std::string_view bytes);
   void receive(const std::function<void(std::string_view)>& take);

@@ -29,7 +29,18 @@ Two runs of `tests/mpi/programs/files.c`, with 37 crashes and 10 kills of the wh
 - A file that another disk has, and that is too large for the image, was refused at the first look. That would have ended every program that replaces one restart file. Only reading or extending it is refused now.
 - The refusal told the user to copy the file over, and then refused the copy, since it had grown after the save. The test of that remedy found it.
 
+## What a second reader found
+
+| a program that | went wrong because | now |
+|---|---|---|
+| renames its log, or a folder of restart files | a replay looked for the file under its old name, took the disk for another, and made the changes again | a receipt names the host's boot, mount namespace and starting folder. If those are the same, so is the disk |
+| has several ranks append equal lines | a batch was in doubt for all the time that its rank waited for its causes, and another rank's line passed for its own | a synced mark says that a batch with an append or a command has begun, and then holds its receipt. That costs one more sync |
+| reads a file by another path than it wrote it by | held changes were found by path | a look at the same inode waits for the boundary |
+| calls `chdir("member")` and `chdir("..")` in each step | the path grew until it was too long | `..` takes off a part that is a real folder |
+| calls `setenv` and then `system` | the command got the host's variables | it gets the program's changes to them |
+
 ## What is left
 
-A resume that observes afresh, as with `--accept-changed-inputs`, cannot tell which appends came after its save. A command of `system()` that a fault cuts short is refused, as nothing tells what it has done.
-Hosts with a shared file system were only namespaces on one kernel, so no test has met NFS's time stamps.
+A command of `system()` that a fault cuts short is refused, as nothing tells what it has done. A rank that dies between its mark and its append can still take an equal line for its own.
+Hosts with a shared file system were only namespaces on one kernel, so no test has met NFS. After a reboot, and on other hosts unless the files are on NFS and the run is the same, a replay still goes by the file's name and time stamp.
+[Resumes that observe afresh](taking-back-files.md) have their own entry.

@@ -1,6 +1,8 @@
 // One change that the program in an image makes outside its memory.
 #pragma once
 
+#include <optional>
+
 #include "image/files/real_file.hpp"
 
 namespace polder::image {
@@ -42,7 +44,9 @@ struct Outcome {
   std::int64_t result = 0;   // of an append, where it landed
   FileStatus after;          // of the file if its content changed, and otherwise of its folder
   std::uint64_t folder = 0;  // see identity_of_folder
-  POLDER_FIELDS(result, after, folder)
+  std::uint64_t view = 0;    // see identity_of_view
+  std::optional<std::uint64_t> home;  // see UndoLog::identity
+  POLDER_FIELDS(result, after, folder, view, home)
 };
 
 }  // namespace polder::image

@@ -19,10 +19,10 @@ std::string folder_of(const Change& change) {
   return change.kind == kCommand ? change.path : image::folder_of(change.path);
 }
 
-Outcome outcome_now(const Change& change, long result) {
+Outcome outcome_now(const Change& change, long result, const UndoLog& undo) {
   const std::string folder = folder_of(change);
   return {result, status_of(change.is_of_content() ? change.path : folder),
-          identity_of_folder(folder)};
+          identity_of_folder(folder), identity_of_view(), undo.identity()};
 }
 
 long run_command(const Change& command) {
@@ -130,7 +130,7 @@ Receipt ChangeMaker::make(std::span<const Change> changes, bool is_in_doubt) {
       lost_.insert(change.path);
     }
     const long result = is_in_doubt ? make_in_doubt(change) : make_one(change);
-    note(change, receipt.outcomes.emplace_back(outcome_now(change, result)));
+    note(change, receipt.outcomes.emplace_back(outcome_now(change, result, undo_)));
   }
   open_file_ = {};
   require_none_lost();
@@ -142,7 +142,8 @@ Receipt ChangeMaker::make(std::span<const Change> changes, bool is_in_doubt) {
 bool ChangeMaker::is_on_this_disk(const Change& change, const Outcome& first,
                                   std::uint64_t run) const {
   if (remade_.contains(change.path)) return false;
-  const Outcome now = outcome_now(change, 0);
+  if (written_.sees_disk_of(change.path, first)) return true;
+  const Outcome now = outcome_now(change, 0, undo_);
   const bool is_same_run = run == run_;
   const bool is_same_folder = now.folder == first.folder;
   if (is_same_run && is_same_folder) return true;

@@ -6,8 +6,9 @@
 //
 // - The receipt fits this disk. Nothing is done, since later changes may lie on top.
 // - It does not. The changes are made again, at the offsets that the receipt gives.
-// - There is none, and the batch is *in doubt*: any part of it may have been made. No rank has
-//   built on it, so it is made again, except for appends that are found in the file.
+// - There is none, and batch_mark.hpp does not tell. The batch is then *in doubt*: any part of it
+//   may have been made. No rank has built on it, so it is made again, except for appends that are
+//   found in the file.
 #pragma once
 
 #include "image/files/written_files.hpp"
@@ -22,7 +23,8 @@ struct Receipt {
 
 class ChangeMaker {
  public:
-  ChangeMaker(WrittenFiles& written, UndoLog& undo, std::uint64_t run) : written_(written), undo_(undo), run_(run) {}
+  ChangeMaker(WrittenFiles& written, UndoLog& undo, std::uint64_t run)
+      : written_(written), undo_(undo), run_(run) {}
 
   // These throw if a file cannot be written.
   Receipt make(std::span<const Change> changes, bool is_in_doubt);

@@ -42,7 +42,12 @@ std::string Descriptors::resolve(int folder, const char* path) {
   fs::path plain;
   for (const fs::path& part :
        fs::path(folder == AT_FDCWD ? folder_ : (*this)[folder].path) / path) {
-    if (part != "." && !part.empty()) plain /= part;
+    const bool goes_back = part == ".." && plain.has_filename() && plain.filename() != "..";
+    if (goes_back && S_ISDIR(disk_.status(plain, false).mode)) {
+      plain = plain.parent_path();
+    } else if (part != "." && !part.empty()) {
+      plain /= part;
+    }
   }
   return plain.empty() ? "." : plain.string();
 }

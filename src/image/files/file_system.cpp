@@ -15,18 +15,27 @@ bool continues(const Change& last, const Change& next) {
          next.number == last.number + last.text.size();
 }
 
+// Equal for all paths of one file, and seldom for others.
+std::uint64_t key_of(const std::string& path, const FileStatus& status) {
+  return status.exists() ? status.inode : digest_of(bytes_in(path.substr(path.rfind('/') + 1)))[0];
+}
+
 }  // namespace
 
 // A file that another disk has is still there for a program that only wants to replace it.
 FileStatus FileSystem::status(const std::string& path, bool follows_links) {
   if (const auto held = held_status_.find(path); held != held_status_.end()) return held->second;
-  return log_.get(kStatus, [&] {
+  const FileStatus found = log_.get(kStatus, [&] {
     return written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
   });
+  // Changes that are held under another name of this file must reach the disk first.
+  if (held_keys_.contains(key_of(path, found))) throw NeedsBoundary{};
+  return found;
 }
 
 long FileSystem::access(const std::string& path, int mode) {
   if (held_status_.contains(path) && (mode & X_OK) == 0) return 0;
+  if (holds_changes()) status(path);
   return log_.get(
       kStatus, [&] { return written_.bring(path) ? or_error(::access(path.c_str(), mode)) : 0; });
 }
@@ -64,7 +73,10 @@ void FileSystem::hold(Change change) {
   if (held_bytes_ > kMostHeldBytes) throw NeedsBoundary{};
   // So every superstep with changes observes something, by which a replay knows that it is one.
   FileStatus file = status(change.path);
-  if (!held_status_.contains(change.path)) written_.note_size(change.path, file.size);
+  if (!held_status_.contains(change.path)) {
+    written_.note_size(change.path, file.size);
+    held_keys_.insert(key_of(change.path, file));
+  }
   if (!file.exists()) file = {.mode = S_IFREG | S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH};
   if (change.kind == kAppend) change.number = file.size;
   if (change.kind == kResize) file.size = change.number;
@@ -93,10 +105,29 @@ void FileSystem::note_closed(const std::string& path) {
   holds_changes() ? closed_.push_back(path) : written_.note_closed(path);
 }
 
-Receipt FileSystem::release(const std::optional<Receipt>& earlier, bool is_replaying) {
+void FileSystem::end_batch() {
+  const auto needs_mark = [](const Change& one) {
+    return one.kind == kAppend || one.kind == kCommand;
+  };
+  mark_.reset();
+  if (std::ranges::any_of(held_, needs_mark)) mark_.emplace(log_, undo_);
+}
+
+Receipt FileSystem::make(std::span<const Change> changes, bool is_replaying) {
+  if (!mark_) return maker_.make(changes, is_replaying);
+  const bool is_in_doubt = is_replaying && mark_->may_have_begun();
+  mark_->note_beginning();
+  Receipt receipt = maker_.make(changes, is_in_doubt);
+  mark_->note_end(receipt);
+  return receipt;
+}
+
+Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
   const std::vector<Change> changes = std::exchange(held_, {});
   held_status_.clear();
+  held_keys_.clear();
   held_bytes_ = 0;
+  if (!earlier && is_replaying && mark_) earlier = mark_->receipt();
   if (earlier) maker_.replay(changes, *earlier);
   Receipt receipt = earlier ? *earlier : maker_.make(changes, is_replaying);
   if (!changes.back().is_of_content()) awaited_result_ = receipt.outcomes.back().result;

@@ -2,8 +2,7 @@
 // and what it changes is held back until the end of the superstep (change_maker.hpp).
 #pragma once
 
-#include "image/files/change_maker.hpp"
-#include "image/job/observed_log.hpp"
+#include "image/files/batch_mark.hpp"
 
 namespace polder::image {
 
@@ -13,7 +12,7 @@ struct NeedsBoundary {};
 class FileSystem {
  public:
   FileSystem(ObservedLog& log, AddressSpace& memory, UndoLog& undo, std::uint64_t run)
-      : log_(log), written_(memory, undo), maker_(written_, undo, run) {}
+      : log_(log), undo_(undo), written_(memory, undo), maker_(written_, undo, run) {}
 
   FileStatus status(const std::string& path, bool follows_links = true);
   long access(const std::string& path, int mode);
@@ -44,9 +43,10 @@ class FileSystem {
   long await(const Change& change);  // any other
   void note_closed(const std::string& path);
 
-  // At the end of a superstep, once its observed values are safe.
   bool holds_changes() const { return !held_.empty(); }
-  Receipt release(const std::optional<Receipt>& earlier, bool is_replaying);
+  void end_batch();  // as the last thing that a superstep observes
+  // Once the superstep's observed values are safe.
+  Receipt release(std::optional<Receipt> earlier, bool is_replaying);
 
   void restore() { written_.bring_folders(); }
   std::vector<std::string> grown() const { return written_.grown(); }
@@ -56,12 +56,17 @@ class FileSystem {
   POLDER_FIELDS(written_, maker_, awaited_result_)
 
  private:
+  Receipt make(std::span<const Change> changes, bool is_replaying);
+
   ObservedLog& log_;
+  UndoLog& undo_;
   WrittenFiles written_;
   ChangeMaker maker_;
   std::vector<Change> held_;
+  std::optional<BatchMark> mark_;  // if they cannot simply be made again
   std::size_t held_bytes_ = 0;
   std::map<std::string, FileStatus> held_status_;  // that files will have
+  std::set<std::uint64_t> held_keys_;              // of the same files
   std::vector<std::string> closed_;
   std::optional<std::int64_t> awaited_result_;
 };

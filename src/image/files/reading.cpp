@@ -77,8 +77,7 @@ std::string list_folder(FileSystem& disk, const std::string& path) {
       const unsigned char type = found->d_type;
       std::free(found);
       if (name.starts_with(kUndoPrefix)) continue;
-      dirent entry{.d_ino = number_of_path(fmt::format("{}/{}", path, name)),
-                   .d_type = type};
+      dirent entry{.d_ino = number_of_path(fmt::format("{}/{}", path, name)), .d_type = type};
       name.copy(entry.d_name, name.size());
       entry.d_reclen = round_up(offsetof(dirent, d_name) + name.size() + 1, alignof(dirent));
       entry.d_off = listing.size() + entry.d_reclen;

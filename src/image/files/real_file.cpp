@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 
 #include "model/bytes.hpp"
@@ -33,6 +35,21 @@ std::uint64_t identity_of_folder(const std::string& folder) {
   struct stat status {};
   ::stat(folder.c_str(), &status);
   return digest_of(bytes_in(fmt::format("{} {} {}", boot, status.st_dev, status.st_ino)))[0];
+}
+
+std::uint64_t identity_of_view() {
+  static const std::uint64_t view =
+      identity_of_folder(".") ^ identity_of_folder("/proc/self/ns/mnt");
+  return view;
+}
+
+bool is_on_home_server(std::string path) {
+  struct statfs system {};
+  if (::statfs(".", &system) < 0 || system.f_type != NFS_SUPER_MAGIC) return false;
+  struct stat home {};
+  struct stat found {};
+  while (::stat(path.c_str(), &found) < 0 && path != folder_of(path)) path = folder_of(path);
+  return ::stat(".", &home) == 0 && found.st_dev == home.st_dev;
 }
 
 Descriptor open_to_read(const std::string& path) {

@@ -5,7 +5,6 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <random>
 #include <ranges>
 
 #include "image/files/undoing.hpp"
@@ -105,9 +104,18 @@ void UndoLog::note_renaming(const std::string& from, const std::string& to) {
   note_content(to);
 }
 
-void UndoLog::add(UndoNote note) {
+std::uint64_t UndoLog::open_notes() {
   const bool runs_by_itself = worker_.job_id() == 0;
-  if (runs_by_itself || (own_.identity == 0 && ::access(".", W_OK) != 0)) return;
+  if (own_.identity == 0 && !runs_by_itself && ::access(".", W_OK) == 0) {
+    own_.identity = draw_identity();
+    create_directories_durably(folder_);
+    write_notes(own_path_, own_);
+  }
+  return own_.identity;
+}
+
+void UndoLog::add(UndoNote note) {
+  if (open_notes() == 0) return;
   note.run = worker_.run_id();
   note.moment = now_();
   // A change that is made again after a fault may find itself half made.
@@ -122,9 +130,6 @@ void UndoLog::add(UndoNote note) {
   if (job_save_ == job_save) return append_note(own_path_, own_.notes.back());
   // The job save before the newest is for --accept-older-save.
   forget_before(std::exchange(job_save_, job_save).value_or(0));
-  std::random_device random;
-  if (own_.identity == 0) own_.identity = std::uniform_int_distribution<std::uint64_t>(1)(random);
-  create_directories_durably(folder_);
   write_notes(own_path_, own_);
 }
 

@@ -30,6 +30,9 @@ class UndoLog {
   void note_before(const Change& change);
   void note_save() { unkept_bytes_.clear(); }
 
+  // Makes the file of this rank's notes if need be, and gives its identity. 0 if it can have none.
+  std::uint64_t open_notes();
+  const std::string& own_path() const { return own_path_; }
   // Equal for the processes of one rank and run that start in one folder, on whichever hosts.
   std::optional<std::uint64_t> identity() const;
 

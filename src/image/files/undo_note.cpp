@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <random>
+
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "os/files/files.hpp"
@@ -15,6 +17,11 @@ std::string sealed(const UndoNote& note) {
 }
 
 }  // namespace
+
+std::uint64_t draw_identity() {
+  static std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1)(random);
+}
 
 UndoNotes read_notes(const std::string& path) {
   UndoNotes all;

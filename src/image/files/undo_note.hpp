@@ -42,6 +42,8 @@ struct UndoNotes {
   std::vector<UndoNote> notes;
 };
 
+std::uint64_t draw_identity();  // at random, and never 0
+
 // Leaves out a last note that a fault has cut short.
 UndoNotes read_notes(const std::string& path);
 // These return once the disk has the notes.

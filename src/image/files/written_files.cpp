@@ -27,6 +27,7 @@ std::string renamed(const std::string& path, const std::string& from, const std:
 
 void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   if (outcome.result < 0 || change.kind == kCommand) return;
+  last_ = outcome;
   folders_.insert(change.kind == kMakeFolder ? change.path : folder_of(change.path));
   if (change.is_of_content()) note_content(files_[change.path], change, outcome);
   if (change.kind == kRemove) forget(change.path);
@@ -35,6 +36,7 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
 
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
   file.last = outcome;
+  file.is_open = true;
   if (outcome.after.size == 0 && !file.copy) file.copy.emplace();
   if (change.kind == kAppend) note_size(change.path, outcome.result);
   if (!file.copy || change.kind == kCreate || change.kind == kSync) return;
@@ -57,8 +59,10 @@ void WrittenFiles::note_size(const std::string& path, std::uint64_t size) {
 
 void WrittenFiles::note_closed(const std::string& path) {
   const auto found = files_.find(path);
-  if (found == files_.end() || !found->second.copy || found->second.closings++ > 0) return;
+  if (found == files_.end()) return;
   File& file = found->second;
+  file.is_open = false;
+  if (!file.copy || file.closings++ > 0) return;
   closed_bytes_ -= std::exchange(file.counted_bytes, file.copy->bytes().size());
   closed_bytes_ += file.counted_bytes;
   if (file.counted_bytes > kMostBytesAtFirstClosing || closed_bytes_ > kMostClosedBytes)
@@ -88,11 +92,18 @@ void WrittenFiles::rename(const std::string& from, const std::string& to) {
     folders_.insert(renamed(folder, from, to));
 }
 
+// NFS has all of a file once it is closed. Elsewhere a host that dies may take writes with it.
+bool WrittenFiles::sees_disk_of(const std::string& path, const Outcome& outcome) const {
+  return outcome.view == identity_of_view() ||
+         (outcome.home && outcome.home == undo_.identity() && is_on_home_server(path));
+}
+
 void WrittenFiles::bring_folders() {
-  if (std::exchange(home_, identity_of_folder(".")) == identity_of_folder(".")) return;
   std::error_code shows_at_the_next_write;
-  for (const std::string& folder : folders_)
-    std::filesystem::create_directories(folder, shows_at_the_next_write);
+  for (const std::string& folder : folders_) {
+    if (!sees_disk_of(folder, last_))
+      std::filesystem::create_directories(folder, shows_at_the_next_write);
+  }
 }
 
 bool WrittenFiles::bring(const std::string& path) {
@@ -100,7 +111,9 @@ bool WrittenFiles::bring(const std::string& path) {
   if (found == files_.end() || found->second.is_here) return true;
   File& file = found->second;
   // On the disk where it was written, whatever has become of it is the job's own doing.
-  if (file.last.folder != identity_of_folder(folder_of(path)) || file.closings == 0) {
+  const bool is_same_disk =
+      sees_disk_of(path, file.last) || file.last.folder == identity_of_folder(folder_of(path));
+  if (!is_same_disk || file.is_open) {
     const FileStatus now = status_of(path);
     const FileStatus& then = file.last.after;
     // The user may have copied it here, with what was written after the save.

@@ -21,6 +21,10 @@ class WrittenFiles {
   void note_size(const std::string& path, std::uint64_t size);  // which may show other writers
   void note_closed(const std::string& path);
 
+  // Whether this process surely has the disk on which a change was made, whatever has become of
+  // the file and its folder since.
+  bool sees_disk_of(const std::string& path, const Outcome& outcome) const;
+
   // In a new process: makes the folders that the rank had written in, if this is another disk.
   void bring_folders();
   // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
@@ -33,16 +37,17 @@ class WrittenFiles {
   // Throws UsageError.
   [[noreturn]] static void refuse_lost(const std::string& path);
 
-  POLDER_FIELDS(files_, folders_, home_, closed_bytes_)
+  POLDER_FIELDS(files_, folders_, last_, closed_bytes_)
 
  private:
   struct File {
     Outcome last;
     std::optional<ImageBuffer> copy;
+    bool is_open = false;
     int closings = 0;                 // since it was emptied
     std::uint64_t counted_bytes = 0;  // in closed_bytes_
     bool is_here = false;             // as this process has made sure
-    POLDER_FIELDS(last, copy, closings, counted_bytes)
+    POLDER_FIELDS(last, copy, is_open, closings, counted_bytes)
   };
 
   void note_content(File& file, const Change& change, const Outcome& outcome);
@@ -54,7 +59,7 @@ class WrittenFiles {
   UndoLog& undo_;
   std::map<std::string, File> files_;
   std::set<std::string> folders_;
-  std::uint64_t home_ = identity_of_folder(".");
+  Outcome last_;  // of any change
   std::uint64_t closed_bytes_ = 0;
 };
 

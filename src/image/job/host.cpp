@@ -231,6 +231,7 @@ void Host::report_crash(int signal, Address instruction) {
 
 void Host::pass_boundary() {
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
+  disk_.end_batch();
   log_.close(rounds_.step());
   if (disk_.holds_changes()) {
     std::optional<Receipt> earlier;

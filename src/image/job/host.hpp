@@ -16,8 +16,8 @@ class Host {
 
   [[noreturn]] void run();
 
-  POLDER_FIELDS(memory_, code_, streams_, undo_, disk_, files_, process_calls_, rounds_, pacing_, arrived_,
-                may_have_mail_, receipt_, uses_avx2_, has_finalized_, failing_boundaries_,
+  POLDER_FIELDS(memory_, code_, streams_, undo_, disk_, files_, process_calls_, rounds_, pacing_,
+                arrived_, may_have_mail_, receipt_, uses_avx2_, has_finalized_, failing_boundaries_,
                 exit_status_)
 
  private:

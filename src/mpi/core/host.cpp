@@ -8,6 +8,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,35 @@ namespace polder::mpi {
 namespace {
 
 constinit gate::Board own_board;
+
+using Variables = std::set<std::string>;  // each as NAME=VALUE
+constinit const Variables* first_variables = nullptr;
+
+Variables variables_in(char** environment) {
+  Variables all;
+  while (environment != nullptr && *environment != nullptr) all.insert(*environment++);
+  return all;
+}
+
+std::string as_word(const std::string& text) {
+  std::string word = " '";
+  for (const char letter : text) word += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return word + '\'';
+}
+
+// A command starts with the variables of its host, which knows nothing of the program's setenv().
+std::string with_changed_variables(const std::string& command) {
+  const Variables now = variables_in(environ);
+  if (now == *first_variables) return command;
+  std::string line = "exec /usr/bin/env";
+  for (const std::string& variable : *first_variables) {
+    if (!now.contains(variable)) line += " -u" + as_word(variable.substr(0, variable.find('=')));
+  }
+  for (const std::string& variable : now) {
+    if (!first_variables->contains(variable)) line += as_word(variable);
+  }
+  return line + " /bin/sh -c" + as_word(command);
+}
 
 [[noreturn]] void become_host(int count, char** arguments, char** environment) {
   Dl_info library{};
@@ -37,6 +67,7 @@ constinit gate::Board own_board;
   if (address < gate::kImageBegin || address >= gate::kImageEnd)
     become_host(count, arguments, environment);
   ask_host(gate::Request::kStart, &own_board);
+  first_variables = new Variables(variables_in(environment));
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // as under mpirun
 }
 
@@ -65,5 +96,6 @@ void fail(const char* format, ...) {
 // In place of the C library's, since an image cannot fork. The host runs the command once.
 extern "C" [[gnu::visibility("default")]] int system(const char* command) {
   if (command == nullptr) return 1;
-  return polder::mpi::ask_host(polder::gate::Request::kCommand, command);
+  const std::string line = polder::mpi::with_changed_variables(command);
+  return polder::mpi::ask_host(polder::gate::Request::kCommand, line.c_str());
 }

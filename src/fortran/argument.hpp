@@ -3,6 +3,7 @@
 
 #include <ISO_Fortran_binding.h>
 
+#include <cstdint>
 #include <string>
 #include <vector>
 

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <cstdarg>
 #include <cstdio>

@@ -1,5 +1,6 @@
 #include "mpi/bsp/machine.hpp"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 

@@ -8,7 +8,7 @@ Handles<Request>& requests() {
 }
 
 Receiving nothing_to_receive() {
-  static const auto& done = immortal(std::make_shared<Receive>(Receive{.is_done = true}));
+  static auto& done = immortal(std::make_shared<Receive>(Receive{.is_done = true}));
   return done;
 }
 

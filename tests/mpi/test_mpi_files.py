@@ -9,6 +9,7 @@ from local_cluster import run, wait_until
 from mpi_programs import (
     CALM,
     TWO_PODS,
+    build,
     build_both,
     crash_every_pod,
     files_in,
@@ -99,11 +100,30 @@ def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path):
     stop(start_job(TWO_PODS, ours, 0, **where))
     job = start_job(TWO_PODS, ours, 0, **where)
     wait_for_work(job)
+    finish_restarts(job, tmp_path, theirs)
+
+
+def test_equal_lines_of_a_rank_that_dies_as_it_appends(start_job, tmp_path):
+    ours, theirs = build_both(tmp_path, "mpicc", "restarts.c")
+    trap = build(tmp_path, "gcc", "dying.c", "-shared", "-fPIC", "-D_GNU_SOURCE")
+    with_trap = ["sh", "-c", f'LD_PRELOAD="$LD_PRELOAD:{trap}" exec "$@"', "sh"]
+    job = start_job(TWO_PODS, *with_trap, ours, 0, prefix=inside(tmp_path / "ours"))
+    for order in tmp_path / "die-before", tmp_path / "die-after":
+        wait_for_work(job)
+        order.touch()
+        wait_until(lambda: not order.exists(), "a crash")
+    wait_for_work(job)
+    finish_restarts(job, tmp_path, theirs)
+
+
+def finish_restarts(job, tmp_path, theirs):
     (tmp_path / "stop").touch()
     result = job.finish()
     assert result.status == 0, result.stderr
     run_mpich(tmp_path / "theirs", 6, theirs, rounds_in(result.stdout))
-    assert files_in(tmp_path / "ours") == files_in(tmp_path / "theirs")
+    found, expected = files_in(tmp_path / "ours"), files_in(tmp_path / "theirs")
+    assert sorted(found.pop("alike")) == sorted(expected.pop("alike"))
+    assert found == expected
 
 
 def test_a_file_under_several_names_and_the_variables_of_a_command(tmp_path):

@@ -17,8 +17,9 @@ class BatchMark {
   // What earlier processes have left. They may have begun if their folder was another.
   bool may_have_begun() const;
   std::optional<Receipt> receipt() const;
+  Landings landings_of_others() const;  // in their last batches. It waits for those at work
 
-  void note_beginning() const;
+  [[nodiscard]] Descriptor note_beginning() const;  // the rank is at work while that lives
   void note_end(const Receipt& receipt) const;
 
  private:

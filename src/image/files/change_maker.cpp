@@ -95,13 +95,17 @@ long ChangeMaker::make_one(const Change& change) {
   }
 }
 
-long ChangeMaker::make_in_doubt(const Change& change) {
+long ChangeMaker::make_in_doubt(const Change& change, const Doubt& doubt) {
   if (change.kind == kCommand) refuse_command(change, "may have been cut short by a fault");
   if (change.kind == kAppend) {
-    const std::uint64_t size = std::max(status_of(change.path).size, change.number);
+    const FileStatus file = status_of(change.path);
+    const std::uint64_t size = std::max(file.size, change.number);
     const std::string tail =
         read_at(open_to_read(change.path), change.number, size - change.number);
-    const std::size_t found = change.text.starts_with(tail) ? 0 : tail.find(change.text);
+    const Landings of_others = doubt();
+    std::size_t found = change.text.starts_with(tail) ? 0 : tail.find(change.text);
+    while (found != std::string::npos && of_others.contains({file.inode, change.number + found}))
+      found = tail.find(change.text, found + change.text.size());
     if (!tail.empty() && found != std::string::npos) {
       make_one({kWrite, change.path, change.number + found, change.text});
       return static_cast<long>(change.number + found);
@@ -122,15 +126,17 @@ void ChangeMaker::note(const Change& change, const Outcome& outcome) {
     lost_.insert(change.text);
 }
 
-Receipt ChangeMaker::make(std::span<const Change> changes, bool is_in_doubt) {
+Receipt ChangeMaker::make(std::span<const Change> changes, const Doubt& doubt) {
   Receipt receipt{run_};
   for (const Change& change : changes) {
     if (change.builds_on_content() && !written_.bring(change.path)) {
       if (change.kind != kRename) WrittenFiles::refuse_lost(change.path);
       lost_.insert(change.path);
     }
-    const long result = is_in_doubt ? make_in_doubt(change) : make_one(change);
+    const long result = doubt ? make_in_doubt(change, doubt) : make_one(change);
     note(change, receipt.outcomes.emplace_back(outcome_now(change, result, undo_)));
+    if (change.kind == kAppend)
+      receipt.landings.emplace(receipt.outcomes.back().after.inode, result);
   }
   open_file_ = {};
   require_none_lost();

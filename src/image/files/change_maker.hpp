@@ -15,10 +15,15 @@
 
 namespace polder::image {
 
+using Landings = std::set<std::pair<std::uint64_t, std::uint64_t>>;  // of appends: inode and offset
+// Empty unless a batch is in doubt. It then tells which of the appends so far are other ranks'.
+using Doubt = std::function<Landings()>;
+
 struct Receipt {
   std::uint64_t run = 0;
   std::vector<Outcome> outcomes;
-  POLDER_FIELDS(run, outcomes)
+  Landings landings;
+  POLDER_FIELDS(run, outcomes, landings)
 };
 
 class ChangeMaker {
@@ -27,7 +32,7 @@ class ChangeMaker {
       : written_(written), undo_(undo), run_(run) {}
 
   // These throw if a file cannot be written.
-  Receipt make(std::span<const Change> changes, bool is_in_doubt);
+  Receipt make(std::span<const Change> changes, const Doubt& doubt);
   void replay(std::span<const Change> changes, const Receipt& receipt);
   void require_none_lost();
 
@@ -35,7 +40,7 @@ class ChangeMaker {
 
  private:
   long make_one(const Change& change);
-  long make_in_doubt(const Change& change);
+  long make_in_doubt(const Change& change, const Doubt& doubt);
   void make_again(Change change, const Outcome& first);
   bool is_on_this_disk(const Change& change, const Outcome& first, std::uint64_t run) const;
   long change_content(const Change& change);

@@ -114,10 +114,13 @@ void FileSystem::end_batch() {
 }
 
 Receipt FileSystem::make(std::span<const Change> changes, bool is_replaying) {
-  if (!mark_) return maker_.make(changes, is_replaying);
-  const bool is_in_doubt = is_replaying && mark_->may_have_begun();
-  mark_->note_beginning();
-  Receipt receipt = maker_.make(changes, is_in_doubt);
+  Doubt doubt;
+  if (is_replaying && (!mark_ || mark_->may_have_begun()))
+    doubt = [this] { return mark_ ? mark_->landings_of_others() : Landings(); };
+  if (!mark_) return maker_.make(changes, doubt);
+  const Descriptor turn = doubt ? undo_.lock() : Descriptor();  // lest two ranks claim one append
+  const Descriptor at_work = mark_->note_beginning();
+  Receipt receipt = maker_.make(changes, doubt);
   mark_->note_end(receipt);
   return receipt;
 }
@@ -129,7 +132,7 @@ Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
   held_bytes_ = 0;
   if (!earlier && is_replaying && mark_) earlier = mark_->receipt();
   if (earlier) maker_.replay(changes, *earlier);
-  Receipt receipt = earlier ? *earlier : maker_.make(changes, is_replaying);
+  Receipt receipt = earlier ? *earlier : make(changes, is_replaying);
   if (!changes.back().is_of_content()) awaited_result_ = receipt.outcomes.back().result;
   for (const std::string& path : std::exchange(closed_, {})) written_.note_closed(path);
   return receipt;

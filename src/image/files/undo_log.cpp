@@ -172,13 +172,18 @@ void UndoLog::settle(const std::function<std::vector<std::string>()>& grown) {
   require_known(states);
 }
 
-void UndoLog::take_back_for_all() {
+Descriptor UndoLog::lock_folder() const {
   const std::string path = folder_ + "/lock";
-  const Descriptor lock(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_DSYNC, 0600), path));
+  Descriptor lock(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_DSYNC, 0600), path));
   checked(::flock(lock.get(), LOCK_EX), "cannot lock " + path);
+  return lock;
+}
+
+void UndoLog::take_back_for_all() {
+  const Descriptor lock = lock_folder();
   const std::string run = fmt::format("{:016x}", worker_.run_id());
   if (read_at(lock, 0, run.size()) == run) return;
-  checked(write_at(lock, 0, kUnderWay), path);
+  checked(write_at(lock, 0, kUnderWay), folder_);
 
   std::vector<UndoNote> abandoned;
   std::map<std::string, UndoNotes> remaining;
@@ -198,7 +203,7 @@ void UndoLog::take_back_for_all() {
   int count = 0;
   for (const UndoNote& state : states) count += put_back(state, aside) ? 1 : 0;
   for (const auto& [file, notes] : remaining) write_notes(file, notes);
-  checked(write_at(lock, 0, run), path);
+  checked(write_at(lock, 0, run), folder_);
   if (count == 0) return;
   fmt::print(stderr, "{} of the program's files went back to the save. What they lost is in {}\n",
              count, aside);

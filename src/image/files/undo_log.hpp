@@ -33,6 +33,8 @@ class UndoLog {
   // Makes the file of this rank's notes if need be, and gives its identity. 0 if it can have none.
   std::uint64_t open_notes();
   const std::string& own_path() const { return own_path_; }
+  // Keeps other ranks waiting for it while it lives. It is none if this rank has no notes.
+  Descriptor lock() const { return own_.identity != 0 ? lock_folder() : Descriptor(); }
   // Equal for the processes of one rank and run that start in one folder, on whichever hosts.
   std::optional<std::uint64_t> identity() const;
 
@@ -46,6 +48,7 @@ class UndoLog {
   void add(UndoNote note);
   void forget_before(Index superstep);
 
+  Descriptor lock_folder() const;
   bool is_abandoned(const UndoNote& note) const;
   void take_back_for_all();
   void require_known(const std::vector<UndoNote>& states) const;

@@ -19,8 +19,8 @@ static void count(void) {
 }
 
 static void end_books(const char* how) {
-  put("summary", "a", 1);
-  if (mkdir("done", 0777) != 0 || rename("log", "done/log") != 0) abort();
+  put("summary", "a", mkdir("done", 0777));
+  put("summary", "a", rename("log", "done/log"));
   if (strcmp(how, "command") == 0 && system("echo 2 >> by-command") != 0) abort();
 }
 

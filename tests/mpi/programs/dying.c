@@ -1,0 +1,13 @@
+// A library to preload. The worker that takes away a file kills its machine, next to an append.
+#include <dlfcn.h>
+#include <signal.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+ssize_t pwritev2(int file, const struct iovec* parts, int count, off_t offset, int flags) {
+  ssize_t (*real)(int, const struct iovec*, int, off_t, int) = dlsym(RTLD_NEXT, "pwritev2");
+  if (unlink("../die-before") == 0) kill(0, SIGKILL);
+  const ssize_t written = real(file, parts, count, offset, flags);
+  if (unlink("../die-after") == 0) kill(0, SIGKILL);
+  return written;
+}

@@ -43,3 +43,7 @@ A greater share of the time is useful, but a cell takes a quarter longer, so the
 
 Under `storm` (seed 8211, 4,800 steps, one run each) Polder took 34.1 ms a step and MPICH 56.5. MPICH did not finish within its 240 s, so the digest is unchecked.
 Polder's eight crashes lost 4.7 s at the median, from 1.9 to 10.6. MPICH's lost 12.6, from 9.0 to 22.5.
+
+## The third question
+
+Legs at `quarter` now have about 40 steps for 16. Does that end the loss? And is the newer kernel slower on these machines?

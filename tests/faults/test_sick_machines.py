@@ -80,17 +80,18 @@ def test_a_long_superstep_is_ended_only_once(start_job, tmp_path):
 
 
 def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(start_job, tmp_path):
-    mixer = Mixer(tmp_path / "mixer", "3")
-    agents = Agents(start_job, tmp_path, "--shape 3 --machines 3 --dead-after 5", mixer.command)
+    mixer = Mixer(tmp_path / "mixer", "4")
+    agents = Agents(start_job, tmp_path, "--shape 4 --machines 4 --dead-after 5", mixer.command)
     agents.start(range(4))
     agents.up[0].wait_for_superstep(5)
+    agents.start([4])
 
     def stall() -> dict:
-        agents.signal(1, signal.SIGSTOP)
+        agents.signal(3, signal.SIGSTOP)  # no keeper, since a swap needs a sound store
         time.sleep(0.5)
-        agents.signal(1, signal.SIGCONT)
+        agents.signal(3, signal.SIGCONT)
         time.sleep(0.3)
-        return agents.own_entry(1).get("kept_out")
+        return agents.own_entry(3).get("kept_out")
 
-    assert "h1" in wait_until(stall, "its exclusion")["reason"]
+    assert "h3" in wait_until(stall, "its exclusion")["reason"]
     mixer.finish(agents.up[0])

@@ -47,3 +47,9 @@ Polder's eight crashes lost 4.7 s at the median, from 1.9 to 10.6. MPICH's lost 
 ## The third question
 
 Legs at `quarter` now have about 40 steps for 16. Does that end the loss? And is the newer kernel slower on these machines?
+
+On another 48 machines, with seeds 8301 to 8303, `1d766545` took 27.2, 25.2 and 25.2 ms a step, and `de916ea8` took 22.6, 22.7 and 25.3. All gave the digest of the runs above. So a loss of about a tenth remains.
+The useful share was 68% against 57%, and the bytes 333 MB against 300. But a cell in place still took 6.15 ns against 4.81, although the legs were now long. That points to the kernel, whose loops
+`b32ec733` rearranged with no loss on a Xeon or on an EPYC with AVX2. These machines are EPYCs of family 26, with AVX-512.
+
+The second question is still open. We ran `bench-roofline` there with its arguments missing, and had given the machines back before we read the output.

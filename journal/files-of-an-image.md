@@ -34,6 +34,7 @@ Two runs of `tests/mpi/programs/files.c`, with 37 crashes and 10 kills of the wh
 | a program that | went wrong because | now |
 |---|---|---|
 | renames its log, or a folder of restart files | a replay looked for the file under its old name, took the disk for another, and made the changes again | a receipt names the host's boot, mount namespace and starting folder. If those are the same, so is the disk |
+| does that, and is resumed after a reboot or on other hosts | the row above knew only one boot. With a new boot id for each run, three programs of four failed, and the fourth got back files that it had zipped | each batch is synced before its receipt, which also names the rank's notes. Whoever finds those has the disk. A draft trusted only NFS within one run, to save the sync |
 | has several ranks append equal lines | a batch was in doubt for all the time that its rank waited for its causes, and another rank's line passed for its own | a synced mark says that a batch with an append or a command has begun, and then holds its receipt. A rank in doubt passes over the lines in the receipts of others. Six runs of six had lost 2 to 6 lines of about 2,100. It costs one more sync |
 | reads a file by another path than it wrote it by | held changes were found by path | a look at the same inode waits for the boundary |
 | calls `chdir("member")` and `chdir("..")` in each step | the path grew until it was too long | `..` takes off a part that is a real folder |
@@ -42,5 +43,5 @@ Two runs of `tests/mpi/programs/files.c`, with 37 crashes and 10 kills of the wh
 ## What is left
 
 A command of `system()` that a fault cuts short is refused, as nothing tells what it has done.
-Hosts with a shared file system were only namespaces on one kernel, so no test has met NFS. After a reboot, and on other hosts unless the files are on NFS and the run is the same, a replay still goes by the file's name and time stamp.
+Hosts with a shared file system were only namespaces on one kernel, so no test has met NFS. For a file on another file system than the starting folder's, a replay on another host or after a reboot still goes by its name and time stamp.
 [Resumes that observe afresh](taking-back-files.md) have their own entry.

@@ -23,6 +23,8 @@ from mpi_programs import (
 
 pytestmark = needs_image
 
+NEW_BOOT = 'echo $$ > "$0" && mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+
 
 class Ledger:
     """A job of ledger.c that has changed its files after its last save, and has failed."""
@@ -90,9 +92,13 @@ def test_what_cannot_be_taken_back_is_named(start_job, tmp_path, how):
     ledger.finish_as_mpich()
 
 
-def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path, reboots):
     ours, theirs = build_both(tmp_path, "mpicc", "restarts.c")
-    where = {"prefix": inside(tmp_path / "ours"), "directory": tmp_path / "job"}
+    boot = ["unshare", "--mount", "sh", "-c", NEW_BOOT, str(tmp_path / "boot")] if reboots else []
+    if reboots and run(*boot, "true").status != 0:
+        pytest.skip("needs a mount namespace")
+    where = {"prefix": boot + inside(tmp_path / "ours"), "directory": tmp_path / "job"}
     job = start_job(TWO_PODS, ours, 0, **where)
     crash_every_pod(job)
     wait_for_work(job)

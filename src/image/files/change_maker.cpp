@@ -25,6 +25,19 @@ Outcome outcome_now(const Change& change, long result, const UndoLog& undo) {
           identity_of_folder(folder), identity_of_view(), undo.identity()};
 }
 
+void sync_all(std::span<const Change> changes) {
+  std::set<std::string> paths;
+  for (const Change& change : changes) {
+    if (change.is_of_content()) paths.insert(change.path);
+    if (!change.is_of_content() || change.kind == kCreate) paths.insert(folder_of(change));
+    if (change.kind == kRename) paths.insert(image::folder_of(change.text));
+  }
+  for (const std::string& path : paths) {
+    if (const Descriptor file = open_unseen(path))
+      checked(::fsync(file.get()), "cannot write " + path);
+  }
+}
+
 long run_command(const Change& command) {
   const std::array<const char*, 6> words{"sh", "-c", R"(cd "$0" && exec sh -c "$1")",
                                          command.path.c_str(), command.text.c_str()};
@@ -139,6 +152,7 @@ Receipt ChangeMaker::make(std::span<const Change> changes, const Doubt& doubt) {
       receipt.landings.emplace(receipt.outcomes.back().after.inode, result);
   }
   open_file_ = {};
+  sync_all(changes);
   require_none_lost();
   return receipt;
 }

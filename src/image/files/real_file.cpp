@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
 
 #include "model/bytes.hpp"
@@ -43,9 +41,7 @@ std::uint64_t identity_of_view() {
   return view;
 }
 
-bool is_on_home_server(std::string path) {
-  struct statfs system {};
-  if (::statfs(".", &system) < 0 || system.f_type != NFS_SUPER_MAGIC) return false;
+bool is_on_home_device(std::string path) {
   struct stat home {};
   struct stat found {};
   while (::stat(path.c_str(), &found) < 0 && path != folder_of(path)) path = folder_of(path);

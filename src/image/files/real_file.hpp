@@ -35,8 +35,8 @@ std::string folder_of(const std::string& path);
 std::uint64_t identity_of_folder(const std::string& folder);
 // Equal only for processes to which every path means the same.
 std::uint64_t identity_of_view();
-// Whether the path, or what is left of its folders, is on one NFS mount with the current folder.
-bool is_on_home_server(std::string path);
+// Whether the path, or what is left of its folders, is on the file system of the current folder.
+bool is_on_home_device(std::string path);
 
 // The result of a call of the C library, as Linux gives it: a failure is its error's negative.
 inline long or_error(long result) { return result < 0 ? -errno : result; }

@@ -36,7 +36,8 @@ UndoLog::UndoLog(Job& job, std::function<Moment()> now)
     : worker_(job.untyped()),
       now_(std::move(now)),
       folder_(fmt::format("./{}{:016x}", kUndoPrefix, worker_.job_id())),
-      own_path_(fmt::format("{}/{}.notes", folder_, job.rank())) {
+      own_path_(fmt::format("{}/{}.notes", folder_, job.rank())),
+      own_(read_notes(own_path_)) {
   worker_.settle_with(job.state<Index>("files").id, [this](Index, core::Settling when) {
     may_differ_ = when == core::Settling::kAtTheStart;
     std::error_code another_rank_was_faster;
@@ -45,7 +46,8 @@ UndoLog::UndoLog(Job& job, std::function<Moment()> now)
 }
 
 std::optional<std::uint64_t> UndoLog::identity() const {
-  return own_.identity != 0 ? std::optional(own_.identity ^ worker_.run_id()) : std::nullopt;
+  if (own_.identity == 0) return std::nullopt;
+  return own_.identity ^ status_of(folder_).inode;  // a copy of the folder may be an old one
 }
 
 void UndoLog::note_before(const Change& change) {
@@ -156,7 +158,6 @@ bool UndoLog::is_abandoned(const UndoNote& note) const {
 }
 
 void UndoLog::settle(const std::function<std::vector<std::string>()>& grown) {
-  own_ = read_notes(own_path_);
   const bool has_settled = std::exchange(settled_run_, worker_.run_id()) == worker_.run_id();
   if (has_settled || core::next_observed(worker_)) return;
   // The run that gave up the observed values may have ended before it had put the files back.

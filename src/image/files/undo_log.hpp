@@ -35,7 +35,7 @@ class UndoLog {
   const std::string& own_path() const { return own_path_; }
   // Keeps other ranks waiting for it while it lives. It is none if this rank has no notes.
   Descriptor lock() const { return own_.identity != 0 ? lock_folder() : Descriptor(); }
-  // Equal for the processes of one rank and run that start in one folder, on whichever hosts.
+  // Equal for the processes of one rank that start in one folder, on any host and after any boot.
   std::optional<std::uint64_t> identity() const;
 
   POLDER_FIELDS(settled_run_)

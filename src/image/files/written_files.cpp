@@ -92,10 +92,10 @@ void WrittenFiles::rename(const std::string& from, const std::string& to) {
     folders_.insert(renamed(folder, from, to));
 }
 
-// NFS has all of a file once it is closed. Elsewhere a host that dies may take writes with it.
+// A change is synced before it has a receipt, so neither a power cut nor a dead host takes it away.
 bool WrittenFiles::sees_disk_of(const std::string& path, const Outcome& outcome) const {
   return outcome.view == identity_of_view() ||
-         (outcome.home && outcome.home == undo_.identity() && is_on_home_server(path));
+         (outcome.home && outcome.home == undo_.identity() && is_on_home_device(path));
 }
 
 void WrittenFiles::bring_folders() {

@@ -45,6 +45,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Rows, fetches and ghosts](rows-fetches-and-ghosts.md)
 - [Saving an unchanged program](program-images.md)
 - [The files of a program that knows nothing of replays](files-of-an-image.md)
+- [Taking back what an MPI program wrote after its save](taking-back-files.md)
 - [MPI's messages on supersteps](mpi-on-supersteps.md)
 - [Should plain C and C++ programs be saved as images?](images-as-the-default.md)
 

@@ -19,8 +19,8 @@ class RestartCheck : public Observer {
     if (!start || started_.insert(start->rank).second) return;
     const Pod pod = world_.settings.shape.pod_of(start->rank);
     const PodView& first = ledger_.plan()->views.at(index(pod));
-    const bool began_short_handed = machines_of(first).size() < first.seats.size();
-    require(ledger_.was_hurt(pod) || ledger_.has_swapped(pod) || began_short_handed,
+    const bool has_grown = machines_of(ledger_.view(pod)).size() > machines_of(first).size();
+    require(ledger_.was_hurt(pod) || ledger_.has_swapped(pod) || has_grown,
             "pod {} restarted, although no fault hit it", index(pod));
   }
 

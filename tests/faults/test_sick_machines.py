@@ -79,19 +79,26 @@ def test_a_long_superstep_is_ended_only_once(start_job, tmp_path):
     assert job.stderr.count("kept the others waiting") == 1
 
 
-def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(start_job, tmp_path):
-    mixer = Mixer(tmp_path / "mixer", "4")
-    agents = Agents(start_job, tmp_path, "--shape 4 --machines 4 --dead-after 5", mixer.command)
+LATE = pytest.mark.long, pytest.mark.xfail(reason="a keeper that stalls is at times swapped late")
+
+
+@pytest.mark.parametrize("seats, victim", [(4, 3), pytest.param(3, 1, marks=LATE, id="a keeper")])
+def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(
+    start_job, tmp_path, seats, victim
+):
+    mixer = Mixer(tmp_path / "mixer", str(seats))
+    options = f"--shape {seats} --machines {seats} --dead-after 5"
+    agents = Agents(start_job, tmp_path, options, mixer.command)
     agents.start(range(4))
     agents.up[0].wait_for_superstep(5)
-    agents.start([4])
+    agents.start(range(4, seats + 1))
 
     def stall() -> dict:
-        agents.signal(3, signal.SIGSTOP)  # no keeper, since a swap needs a sound store
+        agents.signal(victim, signal.SIGSTOP)
         time.sleep(0.5)
-        agents.signal(3, signal.SIGCONT)
+        agents.signal(victim, signal.SIGCONT)
         time.sleep(0.3)
-        return agents.own_entry(3).get("kept_out")
+        return agents.own_entry(victim).get("kept_out")
 
-    assert "h3" in wait_until(stall, "its exclusion")["reason"]
+    assert f"h{victim}" in wait_until(stall, "its exclusion")["reason"]
     mixer.finish(agents.up[0])

@@ -19,11 +19,13 @@ namespace {
 // Every number that is handed over.
 std::vector<double> numbers_of(const Kept& kept) {
   std::vector<double> all;
-  for (const auto& [time, gauges, sums, discharges, totals] : kept.reports) {
+  for (const auto& [time, gauges, sums, discharges, totals, structures] : kept.reports) {
     all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow,
                            sums.infiltration});
     all.insert(all.end(), discharges.begin(), discharges.end());
     for (const GaugeReading& gauge : gauges) all.insert(all.end(), {gauge.depth, gauge.level});
+    for (const auto& [discharge, volume, opened] : structures)
+      all.insert(all.end(), {discharge, volume.value_or(-1), opened.value_or(-1)});
   }
   for (const FinalCell& cell : kept.cells) {
     all.insert(all.end(), {cell.bed, cell.depth, cell.greatest_depth, cell.arrival_time,

@@ -24,13 +24,17 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70,
   Water next = buffers[1].water();
   ground.fill_initial(problem, old);
   Model model(problem);
+  Switchboard switchboard(problem);
+  const Wiring wiring(problem);
   std::uint64_t draws = 0;
   const auto draw = [&](Index most) { return 1 + static_cast<Index>(mix(++draws) % most); };
   for (Clock clock(problem); !clock.finished(problem); std::swap(old, next)) {
     Tick tick = clock.next(problem);
     tick.deep = deep;
     const std::array terms{model.terms(tick, grid)};
-    const std::vector<Window> stirred = model.stirred(terms);
+    std::vector<Window> stirred = model.stirred(terms);
+    for (const auto& [row, column] : wiring.nodes)
+      stirred.push_back({row, column, row + 1, column + 1});
     for (Window box; box.bottom < grid.bottom;) {
       // From east to west, so that a write beyond either end of a row would show.
       box = {box.bottom, grid.right, std::min(box.bottom + draw(20), grid.bottom), grid.right};
@@ -41,10 +45,12 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70,
           copy(old, next, box);
         } else {
           model.step(terms[0], ground.view(), old, next, box,
-                     {box.top + 1, box.left + 2, box.bottom, box.right});
+                     {box.top + 1, box.left + 2, box.bottom, box.right}, kernel::Cells::kAnywhere,
+                     switchboard.nodes());
         }
       }
     }
+    switchboard.end_step();
   }
   return digest(old, grid);
 }
@@ -75,9 +81,8 @@ TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
   kernel::use_instruction_set(kernel::instruction_sets().front());
 }
 
-TEST(Model, GivesTheReferenceBitsWithShortSteps) {
+void expect_reference_bits_with_short_steps(Problem problem) {
   for (const auto& [time_step, short_steps] : {std::pair(0.21, 2), {0.3, 5}, {1.2, 16}}) {
-    Problem problem = with_weather(bay_with_deeps());
     problem.outflows = {Edge::kNorth};
     problem.time_step = time_step;
     problem.duration = 60 * time_step;
@@ -95,6 +100,18 @@ TEST(Model, GivesTheReferenceBitsWithShortSteps) {
     }
   }
   kernel::use_instruction_set(kernel::instruction_sets().front());
+}
+
+TEST(Model, GivesTheReferenceBitsWithShortSteps) {
+  expect_reference_bits_with_short_steps(with_weather(bay_with_deeps()));
+}
+
+TEST(Model, GivesTheReferenceBitsWithASurgeAndStructures) {
+  Problem problem = with_structures(with_surge(bay_with_deeps()));
+  expect_reference_bits_with_short_steps(problem);
+  problem.time_step = 0.15;
+  problem.duration = 60;
+  EXPECT_EQ(stepped_digest(problem, 30), run_serial(problem, nullptr).digest);
 }
 
 TEST(Model, GivesTheReferenceBitsOnGridsNarrowerThanAVector) {

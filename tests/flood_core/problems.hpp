@@ -2,6 +2,7 @@
 
 #include "core/mix.hpp"
 #include "core/problem.hpp"
+#include "core/stairs.hpp"
 #include "core/synthetic.hpp"
 
 namespace flood {
@@ -118,6 +119,47 @@ inline Problem bay_with_deeps() {
     const std::uint64_t draw = mix(100 * row + column);
     return draw % 7 == 0 ? -kWall : static_cast<double>(draw % 500);
   });
+}
+
+// With a storm that passes, Coriolis, and its first level's edge open.
+inline Problem with_surge(Problem problem) {
+  const auto grids = [](double mean, double swing) {
+    const auto read = [=](std::size_t time, const Window& nodes, Index) {
+      std::vector<float> values;
+      for_each_cell(nodes, [&](Index row, Index column) {
+        values.push_back(mean + swing * (mix(mix(mix(time) + row) + column) % 100) / 100);
+      });
+      return values;
+    };
+    return AirValue{.grids = AirGrids{{0, 9, 50, 1e5}, 17, read}};
+  };
+  problem.air = {Wind{{grids(20, 15), grids(200, 250)}}, grids(990, 2), true, [](Index row, Index) {
+                   return GlobePlace{0.8F - 1e-3F * row, 0.28F, 0.96F};
+                 }};
+  problem.levels[0].is_open = true;
+  problem.levels[0].reference_pressure = 1000;
+  return problem;
+}
+
+// For a bay. Each kind lies in deep water too, and some share their cells.
+inline Problem with_structures(Problem problem) {
+  for (const auto& [from, to, crest] : {std::tuple(GridPoint{0, 8}, GridPoint{50, 40}, -0.3F),
+                                        {{0, 60}, {50, 55}, 0.4F},
+                                        {{29, 20}, {33, 40}, -200}}) {
+    Levee& levee = problem.levees.emplace_back();
+    walk_stair(from, to, [&, crest = crest](const CellFace& face, double) {
+      levee.crests.push_back({face, crest, 0.8F});
+    });
+  }
+  const Culvert culvert{.width = 3, .height = 2, .length = 50};
+  problem.pipes = {
+      {.ends = {{{9, 3}, {9, 22}}}, .kind = culvert},
+      {.ends = {{{21, 59}, {20, 56}}}, .kind = culvert},
+      {.ends = {{{21, 59}, {45, 2}}}, .kind = Pump{Series::constant(40)}},
+      {.ends = {{{3, 2}, {30, 29}}}, .kind = Pump{Series::constant(90), {{0.02F, -0.01F}}}}};
+  problem.breaches = {{.cells = {10, 56, 14, 70}, .start = 4, .duration = 30, .bottom = -3},
+                      {.cells = {0, 3, 7, 14}, .level = 0.03F, .duration = 40, .bottom = -5.5F}};
+  return problem;
 }
 
 }  // namespace flood

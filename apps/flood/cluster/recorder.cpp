@@ -17,6 +17,7 @@ Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& field
     : job_(job),
       problem_(problem),
       fields_(fields),
+      meters_(problem),
       settled_(job.list<Ledger::Entry>("ledger")),
       collected_(job.list<Ledger::Entry>("collected ledgers")),
       mail_(job, "ledgers"),
@@ -40,8 +41,8 @@ void Recorder::record(const Slice& slice, const Plane<const float>& depth, const
 
 void Recorder::measure(const Slice& slice, const Tick& tick) {
   Ledger readings;
-  readings.add_readings(tick.report, problem_, fields_.ground(slice), fields_.water(slice),
-                        window_of(slice.owned()));
+  readings.add_readings(tick.report, problem_, meters_, fields_.ground(slice), fields_.water(slice),
+                        {}, window_of(slice.owned()));
   const std::scoped_lock lock(mutex_);
   noted_[slice.step()].add(readings);
 }

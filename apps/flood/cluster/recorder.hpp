@@ -58,6 +58,7 @@ class Recorder {
   polder::Job& job_;
   const Problem& problem_;
   const Fields& fields_;
+  StructureMeters meters_;
   polder::List<Ledger::Entry> settled_;
   polder::List<Ledger::Entry> collected_;
   EditorMail<Ledger::Entry> mail_;

@@ -21,9 +21,11 @@ class Waves {
   HWY_INLINE Waves(const Coefficients& step, const ShortSteps::Planes& planes)
       : step_(step), planes_(planes), count_(std::ssize(planes.bed.window)) {}
 
-  HWY_INLINE void correct() const {
+  HWY_INLINE void correct(std::span<const CellFace> barred) const {
     weigh(0);
     weigh(1);
+    for (const CellFace& face : barred)
+      *planes_.weights[face.is_south].at(face.row, face.column) = 0;
     find_surge();
     // The drive grows as a Chebyshev polynomial does just beyond 1. Were it to grow as a square,
     // some short waves would stand still for ever.
@@ -131,8 +133,9 @@ class Waves {
   Index count_;
 };
 
-void Correct(const Coefficients& step, const ShortSteps::Planes& planes) {
-  Waves(step, planes).correct();
+void Correct(const Coefficients& step, const ShortSteps::Planes& planes,
+             std::span<const CellFace> barred) {
+  Waves(step, planes).correct(barred);
 }
 
 Window DeepPart(const Coefficients& step, const Plane<const float>& depth, const Window& cells) {
@@ -189,7 +192,8 @@ Plane<float> ShortSteps::new_plane() {
 }
 
 void ShortSteps::take(const scheme::Coefficients& step, const Forcing& forcing,
-                      const GroundView& ground, const WaterView& old) {
+                      const GroundView& ground, const WaterView& old,
+                      std::span<const CellFace> barred) {
   const auto copy_of = [&](const Plane<const float>& from) {
     const Plane<float> plane = new_plane();
     for (Index row = cells_.top; row < cells_.bottom; ++row)
@@ -209,7 +213,7 @@ void ShortSteps::take(const scheme::Coefficients& step, const Forcing& forcing,
                         [&](Index row, Index column) { *planes.is_held.at(row, column) = 1; });
   for (Index row = cells_.top; row < cells_.bottom; ++row)
     std::fill_n(planes.has_west.at(row, cells_.left + 1), cells_.columns() - 1, 1.0F);
-  HWY_DYNAMIC_DISPATCH(Correct)(step, planes);
+  HWY_DYNAMIC_DISPATCH(Correct)(step, planes, barred);
 }
 
 }  // namespace flood::kernel

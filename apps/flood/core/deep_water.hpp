@@ -37,9 +37,9 @@ class ShortSteps {
 
   // Corrects its faces. A face is right if it lies at least one cell less than the count of short
   // steps within the cells, or if there is no deep water at or beside their rim. The grid's edge
-  // is no rim.
+  // is no rim. The `barred` faces are not the scheme's, and stay as they are.
   void take(const scheme::Coefficients& step, const Forcing& forcing, const GroundView& ground,
-            const WaterView& old);
+            const WaterView& old, std::span<const CellFace> barred);
 
  private:
   Plane<float> new_plane();

@@ -73,7 +73,7 @@ void for_each_masked(const GroundView& ground, const Window& box, const auto& ac
 }  // namespace
 
 Forcing::Forcing(const Problem& problem)
-    : problem_(problem), rainfall_(problem), outflows_(problem) {
+    : problem_(problem), rainfall_(problem), outflows_(problem), air_(problem.air) {
   for (const Inflow& inflow : problem.inflows) {
     supplies_.push_back(
         {RunningTotal(inflow.discharge), std::nullopt,
@@ -81,22 +81,20 @@ Forcing::Forcing(const Problem& problem)
   }
   std::size_t first_point = 0;
   for (const Level& level : problem.levels) {
-    if (level.edge) {
-      HeldEdge edge{cells_on(*level.edge, problem.grid())};
-      for_each_cell(edge.cells, [&](Index row, Index column) {
-        edge.places.push_back(nearest_place(level, first_point, row, column));
-      });
-      held_edges_.push_back(std::move(edge));
-    }
+    if (level.edge)
+      (level.is_open ? open_edges_ : held_edges_).emplace_back(level, first_point, problem.grid());
     first_point += level.points.size();
+    follows_pressure_.resize(first_point, level.reference_pressure ? 1 : 0);
   }
+  if (std::ranges::count(follows_pressure_, 1) == 0) follows_pressure_.clear();
 }
 
 Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   Dose dose{.tick = tick,
             .step = {tick.length, problem_.cell_size, problem_.dry_depth, tick.deep},
             .showers = rainfall_.showers(tick, cells),
-            .drains = outflows_.drains_in(cells)};
+            .drains = outflows_.drains_in(cells),
+            .weather = air_.weather(tick, cells)};
   dose.inflows.resize(supplies_.size());
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
     Supply& supply = supplies_[inflow];
@@ -107,6 +105,7 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   for (const Level& level : problem_.levels) {
     for (const LevelPoint& point : level.points) {
       dose.levels.push_back(static_cast<float>(point.level.at(tick.end())));
+      if (level.reference_pressure) dose.levels.back() += head_of(*level.reference_pressure);
     }
   }
   return dose;
@@ -136,12 +135,18 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
     moved.infiltration = kernel::soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
   moved.outflow = dose.drains->drain(dose.step, ground, old, depth, box);
-  moved.level = hold_levels(dose, ground, depth, box);
+  if (!open_edges_.empty()) {
+    const auto outside = [&](CoastPlace place, Index row, Index column) {
+      return depth_at_level(dose, ground, place, row, column);
+    };
+    moved.level = radiate(open_edges_, dose.step, std::ref(outside), old, depth, box);
+  }
+  moved.level += hold_levels(dose, ground, depth, box);
   return moved;
 }
 
 bool Forcing::is_held(const GroundView& ground, Index row, Index column) const {
-  const auto has_cell = [&](const HeldEdge& edge) { return edge.cells.contains(row, column); };
+  const auto has_cell = [&](const LevelEdge& edge) { return edge.cells.contains(row, column); };
   return (ground.masks.data && *ground.masks.at(row, column)) ||
          std::ranges::any_of(held_edges_, has_cell);
 }
@@ -149,7 +154,7 @@ bool Forcing::is_held(const GroundView& ground, Index row, Index column) const {
 void Forcing::for_each_held(const GroundView& ground, const Window& box,
                             const std::function<void(Index row, Index column)>& action) const {
   for_each_masked(ground, box, [&](CoastPlace, Index row, Index column) { action(row, column); });
-  for (const HeldEdge& edge : held_edges_) for_each_cell(edge.cells & box, std::ref(action));
+  for (const LevelEdge& edge : held_edges_) for_each_cell(edge.cells & box, std::ref(action));
 }
 
 void Forcing::still_held_faces(const GroundView& ground, const Water& next,
@@ -163,19 +168,26 @@ void Forcing::still_held_faces(const GroundView& ground, const Water& next,
   for_each_held(ground, box, std::ref(still));
 }
 
-// Where levels overlap, the last one holds. A wall is above them all.
+// A wall is above all levels.
+inline float Forcing::depth_at_level(const Dose& dose, const GroundView& ground, CoastPlace place,
+                                     Index row, Index column) const {
+  float level = place.level(dose.levels);
+  if (!follows_pressure_.empty() && place.level(follows_pressure_) > 0)
+    level -= dose.weather->head_at_cell(row, column);
+  return std::max(0.0F, level - *ground.bed.at(row, column));
+}
+
+// Where levels overlap, the last one holds.
 Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
                             const Window& box) const {
   Volume gain = 0;
   const auto hold = [&](CoastPlace place, Index row, Index column) {
-    const float held = place.level(dose.levels) - *ground.bed.at(row, column);
-    gain += replace(*depth.at(row, column), std::max(0.0F, held));
+    gain += replace(*depth.at(row, column), depth_at_level(dose, ground, place, row, column));
   };
   for_each_masked(ground, box, hold);
-  for (const HeldEdge& edge : held_edges_) {
-    const Plane<const CoastPlace> places{edge.places.data(), edge.cells};
+  for (const LevelEdge& edge : held_edges_) {
     for_each_cell(edge.cells & box, [&](Index row, Index column) {
-      const CoastPlace place = *places.at(row, column);
+      const CoastPlace place = edge.place_of(row, column);
       if (!ground.masks.data || *ground.masks.at(row, column) < place) hold(place, row, column);
     });
   }
@@ -195,7 +207,8 @@ std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
       windows.insert(windows.end(), shower.spell->wet.begin(), shower.spell->wet.end());
     }
   }
-  for (const HeldEdge& edge : held_edges_) windows.push_back(edge.cells);
+  for (const LevelEdge& edge : held_edges_) windows.push_back(edge.cells);
+  for (const LevelEdge& edge : open_edges_) windows.push_back(edge.cells);
   return windows;
 }
 

@@ -3,18 +3,21 @@
 #include <span>
 #include <vector>
 
+#include "core/air.hpp"
 #include "core/clock.hpp"
 #include "core/drains.hpp"
 #include "core/ground.hpp"
+#include "core/open_edges.hpp"
 #include "core/rain.hpp"
 #include "core/scheme.hpp"
 #include "core/volume.hpp"
 
 namespace flood {
 
-// Inflows, rain, infiltration, outflows and held levels, applied in that order after the water has
-// moved. A box also forces the cells east and south of it, so a cell's forcing may read only the
-// old water and the ground of that cell and of those to its west, north and north-west.
+// Inflows, rain, infiltration, outflows, open edges and held levels, applied in that order after
+// the water has moved. A box also forces the cells east and south of it, so a cell's forcing may
+// read only the old water and the ground of that cell and of those to its west, north and
+// north-west.
 class Forcing {
  public:
   explicit Forcing(const Problem& problem);
@@ -26,7 +29,8 @@ class Forcing {
     std::vector<GrainsOf<std::int64_t>> inflows;  // the depth that each adds
     std::vector<Shower> showers;
     std::shared_ptr<const Drains> drains;
-    std::vector<float> levels;  // at the points of all levels
+    std::vector<float> levels;               // at the points of all levels
+    std::shared_ptr<const Weather> weather;  // null with no wind, pressure or Coriolis
   };
 
   // It may be applied only to `cells`. Throws InputError.
@@ -57,12 +61,9 @@ class Forcing {
     Window bounds;
   };
 
-  struct HeldEdge {
-    Window cells;
-    std::vector<CoastPlace> places;  // of each
-  };
-
   bool is_held(const GroundView& ground, Index row, Index column) const;
+  float depth_at_level(const Dose& dose, const GroundView& ground, CoastPlace place, Index row,
+                       Index column) const;
   Volume hold_levels(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
                      const Window& box) const;
 
@@ -70,7 +71,11 @@ class Forcing {
   std::vector<Supply> supplies_;  // by inflow
   Rainfall rainfall_;
   Outflows outflows_;
-  std::vector<HeldEdge> held_edges_;
+  Air air_;
+  std::vector<LevelEdge> held_edges_;
+  std::vector<LevelEdge> open_edges_;
+  // By point, 1 if its level follows the air's pressure, or else 0. Empty if none does.
+  std::vector<float> follows_pressure_;
 };
 
 }  // namespace flood

@@ -293,6 +293,11 @@ class Sweep {
       hn::Store(push_face(step, here(at), next(at), faces.around(kAxis, at)).values, Wide(),
                 &scratch.pushed[at]);
     }
+    if (forced_.kicks[kAxis].data) {
+      const float* const kicks = forced_.kicks[kAxis].at(row, columns.first);
+      for (const Index at : wet)
+        hn::Store(load(&scratch.pushed[at]) + load(kicks + at), Wide(), &scratch.pushed[at]);
+    }
     for (const Index at : wet) {
       const Lanes pushed = load(&scratch.pushed[at]);
       const Face<Lanes> face = fill_face(step, here(at), next(at), faces.around(kAxis, at), pushed,

@@ -5,14 +5,13 @@
 
 #include "core/cell_loops.hpp"
 #include "core/clock.hpp"
+#include "core/face_flow.hpp"
 
 namespace flood {
 namespace {
 
-constexpr float kFlowUnits = 0x1p30F;  // of a line's amount, in 1 m2/s
-
-// The items are each of the Volumes, the stored water, each gauge, and each line. Only one window
-// has a gauge, so its amount can be the bits of its reading.
+// The items are each of the Volumes, the stored water, each gauge, each line, and the structures'
+// amounts. Only one window has a gauge, so its amount can be the bits of its reading.
 using EachVolume = std::array<Volume, sizeof(Volumes) / sizeof(Volume)>;
 constexpr std::size_t kStored = std::tuple_size_v<EachVolume>;
 constexpr std::size_t kFirstGauge = kStored + 1;
@@ -20,20 +19,22 @@ constexpr std::size_t kFirstGauge = kStored + 1;
 Volume flow_through(const Line& line, const WaterView& water, const Window& window) {
   Volume total = 0;
   if ((line.bounds & window).empty()) return total;
-  for (const auto& [row, column, is_south, is_reversed] : line.faces) {
-    if (!window.contains(row, column)) continue;
-    const float flow = *(is_south ? water.south : water.east).at(row, column);
-    total += static_cast<std::int64_t>((is_reversed ? -flow : flow) * kFlowUnits);
-  }
+  for (const CellFace& face : line.faces) total += flow_through(face, water, window);
   return total;
+}
+
+std::size_t first_of_structures(const Problem& problem) {
+  return kFirstGauge + problem.gauges.size() + problem.lines.size();
 }
 
 // `amounts` is by item. `totals` are those of the report before.
 Report make_report(const Problem& problem, std::size_t number, std::span<const Volume> amounts,
                    Totals totals) {
+  const std::span<const Volume> of_structures = amounts.subspan(first_of_structures(problem));
+  const Volume in_pipes = StructureMeters::in_pipes(of_structures);
   // Water by which an earlier state was edited counts as having been there from the beginning.
-  if (number == 0) totals.initial += amounts[kStored] - totals.stored;
-  totals.stored = amounts[kStored];
+  if (number == 0) totals.initial += amounts[kStored] + in_pipes - totals.stored;
+  totals.stored = amounts[kStored] + in_pipes;
   EachVolume moved;
   std::copy_n(amounts.begin(), moved.size(), moved.begin());
   totals.moved += std::bit_cast<Volumes>(moved);
@@ -46,13 +47,15 @@ Report make_report(const Problem& problem, std::size_t number, std::span<const V
                             .rain = volume(totals.moved.rain),
                             .level = volume(totals.moved.level),
                             .outflow = volume(totals.moved.outflow),
-                            .infiltration = volume(totals.moved.infiltration)},
-                .totals = totals};
+                            .infiltration = volume(totals.moved.infiltration),
+                            .in_pipes = volume(in_pipes)},
+                .totals = totals,
+                .structures = StructureMeters::readings(problem, of_structures)};
   for (const Volume bits : amounts.subspan(kFirstGauge, problem.gauges.size())) {
     report.gauges.push_back(std::bit_cast<GaugeReading>(static_cast<std::uint64_t>(bits)));
   }
-  for (const Volume flow : amounts.last(problem.lines.size())) {
-    report.discharges.push_back(static_cast<double>(flow) / kFlowUnits * problem.cell_size);
+  for (const Volume flow : amounts.first(first_of_structures(problem)).last(problem.lines.size())) {
+    report.discharges.push_back(discharge_of(flow, problem.cell_size));
   }
   return report;
 }
@@ -76,8 +79,11 @@ void Ledger::add_gauge(std::size_t report, std::size_t gauge, const GaugeReading
   add(report, kFirstGauge + gauge, std::bit_cast<std::uint64_t>(reading));
 }
 
-void Ledger::add_readings(std::size_t report, const Problem& problem, const GroundView& ground,
-                          const WaterView& water, const Window& window) {
+void Ledger::add_readings(std::size_t report, const Problem& problem, const StructureMeters& meters,
+                          const GroundView& intact, const WaterView& water, const Nodes& nodes,
+                          const Window& window) {
+  const double time = report_time(problem, report);
+  const GroundView ground = meters.breaches().lowered(intact, nodes, time, window);
   add_stored(report, kernel::stored_in(water.depth, window));
   for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
     const auto& [name, row, column] = problem.gauges[gauge];
@@ -87,6 +93,8 @@ void Ledger::add_readings(std::size_t report, const Problem& problem, const Grou
   }
   std::size_t item = kFirstGauge + problem.gauges.size();
   for (const Line& line : problem.lines) add(report, item++, flow_through(line, water, window));
+  meters.measure(time, water, nodes, window,
+                 [&](std::size_t amount, Volume more) { add(report, item + amount, more); });
 }
 
 void Ledger::add(const Ledger& other) {
@@ -120,7 +128,8 @@ std::vector<Ledger::Entry> summed(std::vector<Ledger::Entry> entries) {
 
 std::vector<Report> make_reports(const Problem& problem, std::span<const Ledger::Entry> entries,
                                  std::size_t count) {
-  const std::size_t items = kFirstGauge + problem.gauges.size() + problem.lines.size();
+  const std::size_t items =
+      first_of_structures(problem) + StructureMeters::kAmountsOfEach * problem.structure_count();
   std::vector<Volume> amounts(count * items);
   for (const Ledger::Entry& entry : entries) {
     if (entry.report < count) amounts[entry.report * items + entry.item] += entry.amount;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/ground.hpp"
-#include "core/results.hpp"
+#include "core/structure_meters.hpp"
 
 namespace flood {
 
@@ -29,9 +29,10 @@ class Ledger {
   void add_stored(std::size_t report, Volume stored);
   void add_gauge(std::size_t report, std::size_t gauge, const GaugeReading& reading);
 
-  // The stored water, the gauges and the lines in a window.
-  void add_readings(std::size_t report, const Problem& problem, const GroundView& ground,
-                    const WaterView& water, const Window& window);
+  // The stored water, the gauges, the lines and the structures in a window.
+  void add_readings(std::size_t report, const Problem& problem, const StructureMeters& meters,
+                    const GroundView& intact, const WaterView& water, const Nodes& nodes,
+                    const Window& window);
 
   void add(const Ledger& other);
 

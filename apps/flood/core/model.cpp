@@ -2,6 +2,7 @@
 
 #include "core/deep_water.hpp"
 #include "core/grains.hpp"
+#include "core/kicks.hpp"
 
 namespace flood {
 namespace {
@@ -14,19 +15,21 @@ constexpr Index kDeepBandRows = 10;
 
 // This thread's memory for the depths of these cells, which lie in their lines as they do in
 // `like`.
-Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed) {
+Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed, bool is_kicked) {
   thread_local const PlaneBuffer memory({-1, 0, kPanelRows + 2, kernel::kMostColumns + kLineCells},
-                                        2);
+                                        4);
   const auto plane = [&](Index number) {
     const Plane<float> whole = memory.plane(number);
     return Plane<float>{whole.at(0, lane_of(like.at(cells.top, cells.left))), cells, whole.stride};
   };
-  if (!is_fed) return {plane(0)};
-  const Plane<float> arrived = plane(1);
+  Forced forced{plane(0)};
+  if (is_kicked) forced.kicks = {plane(2), plane(3)};
+  if (!is_fed) return forced;
+  forced.arrived = plane(1);
   for (Index row = cells.top; row < cells.bottom; ++row) {
-    std::fill_n(arrived.at(row, cells.left), cells.columns(), 0.0F);
+    std::fill_n(forced.arrived.at(row, cells.left), cells.columns(), 0.0F);
   }
-  return {plane(0), arrived};
+  return forced;
 }
 
 }  // namespace
@@ -37,13 +40,14 @@ Model::Terms Model::terms(const Tick& tick, const Window& cells) {
 
 Model::Outcome Model::step_panels(const Terms& terms, const GroundView& ground,
                                   const WaterView& old, const Water& next, const Window& box,
-                                  const Window& counted, kernel::Cells cells) const {
+                                  const Window& counted, kernel::Cells cells,
+                                  const Nodes& nodes) const {
   Outcome outcome;
   for (Index top = box.top; top < box.bottom; top += kPanelRows) {
     for (Index left = box.left; left < box.right; left += kernel::kMostColumns) {
       const Window panel = box & Window{top, left, top + kPanelRows, left + kernel::kMostColumns};
       const auto [found, moved] =
-          step_panel(terms, ground, old, next, panel, counted & panel, cells);
+          step_panel(terms, ground, old, next, panel, counted & panel, cells, nodes);
       outcome.found = outcome.found | found;
       outcome.moved += moved;
     }
@@ -53,7 +57,7 @@ Model::Outcome Model::step_panels(const Terms& terms, const GroundView& ground,
 
 // The short steps need the new flows all around the box, so those are found once more.
 void Model::correct_deep_faces(const Terms& terms, const GroundView& ground, const WaterView& old,
-                               const Water& next, const Window& box) const {
+                               const Water& next, const Window& box, const Nodes& nodes) const {
   const auto near_deep_water = [&](const Window& cells, Index distance) {
     return kernel::deep_part(terms.step, old.depth, cells).grown(distance) & cells;
   };
@@ -67,26 +71,32 @@ void Model::correct_deep_faces(const Terms& terms, const GroundView& ground, con
     for (Index top = side.top; !side.empty() && top < side.bottom; top += kDeepBandRows) {
       const Window band = side.rows_between(top, top + kDeepBandRows);
       step_panels(terms, ground, old, steps.water(),
-                  near_deep_water(band.grown(2) & cells, 2) & band, {}, kernel::Cells::kAnywhere);
+                  near_deep_water(band.grown(2) & cells, 2) & band, {}, kernel::Cells::kAnywhere,
+                  {nodes.old});
     }
   }
-  steps.take(terms.step, forcing_, ground, old);
+  steps.take(terms.step, forcing_, ground, old,
+             structures_.levees.standing(terms.tick, ground, nodes, cells));
   copy(steps.water(), next, part);
 }
 
-Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
+Model::Outcome Model::step(const Terms& terms, const GroundView& intact, const WaterView& old,
                            const Water& next, const Window& box, const Window& counted,
-                           kernel::Cells cells) const {
-  Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells);
+                           kernel::Cells cells, const Nodes& nodes) const {
+  const GroundView ground =
+      structures_.breaches.lowered(intact, nodes, terms.tick.end(),
+                                   box.grown(terms.tick.deep.reach()) & problem_.grid().grown(1));
+  structures_.breaches.watch(terms.tick, ground, old, nodes, box);
+  Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells, nodes);
   if (terms.tick.is_sounded)
     outcome.found.outlet_depth = terms.drains->greatest_depth(next.depth, box);
   if (terms.tick.deep.short_steps > 0 && !box.empty())
-    correct_deep_faces(terms, ground, old, next, box);
+    correct_deep_faces(terms, ground, old, next, box, nodes);
   if (problem_.time_step && is_too_long(problem_, terms.tick.length, outcome.found)) {
     // The same cells once more, one at a time, to name the place.
     for_each_cell(box, [&](Index row, Index column) {
       const Window cell{row, column, row + 1, column + 1};
-      const Survey here = step_panel(terms, ground, old, next, cell, {}, {}).found;
+      const Survey here = step_panel(terms, ground, old, next, cell, {}, {}, {nodes.old}).found;
       if (is_too_long(problem_, terms.tick.length, here))
         refuse_step(problem_, terms.tick, here, *next.depth.at(row, column), row, column);
     });
@@ -96,15 +106,23 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const W
 
 Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const WaterView& old,
                                  const Water& next, const Window& panel, const Window& counted,
-                                 kernel::Cells cells) const {
+                                 kernel::Cells cells, const Nodes& nodes) const {
   const Window sides = kernel::with_far_sides(panel);
   if (!ground.has_mask_in(sides)) ground.masks = {};  // so that the forcing need not look again
-  const Forced forced = room_for(sides, old.depth, forcing_.feeds(terms, sides));
+  const bool has_pipes = structures_.pipes.end_in(sides);
+  const Forced forced = room_for(sides, old.depth, has_pipes || forcing_.feeds(terms, sides),
+                                 terms.weather != nullptr);
   const float overdraft = kernel::move_water(terms.step, old, forced.depth, panel);
+  if (has_pipes) {
+    structures_.pipes.convey(terms.tick, ground, nodes, old, forced, sides,
+                             nodes.set ? panel : Window{});
+  }
   for (const Window& part : (sides & problem_.grid()).around(counted))
     forcing_.apply(terms, ground, old, forced, part);
   const Volumes moved = forcing_.apply(terms, ground, old, forced, counted);
+  if (terms.weather) kernel::find_kicks(terms.step, *terms.weather, old, forced, panel);
   const float speed = kernel::step_faces(terms.step, ground, old, forced, next, panel, cells);
+  structures_.levees.spill(terms.tick, terms.step, ground, nodes, old, forced.depth, next, panel);
   forcing_.still_held_faces(ground, next, panel);
   return {{speed, overdraft}, moved};
 }

@@ -2,6 +2,7 @@
 
 #include "core/forcing.hpp"
 #include "core/kernel.hpp"
+#include "core/structures.hpp"
 
 namespace flood {
 
@@ -10,7 +11,8 @@ namespace flood {
 class Model {
  public:
   // The problem must outlive the model.
-  explicit Model(const Problem& problem) : problem_(problem), forcing_(problem) {}
+  explicit Model(const Problem& problem)
+      : problem_(problem), forcing_(problem), structures_(problem) {}
 
   // What all boxes share in one step.
   using Terms = Forcing::Dose;
@@ -23,10 +25,11 @@ class Model {
   };
 
   // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the
-  // box. Throws InputError if a given time step is too long for the box's water.
+  // box. Throws InputError if a given time step is too long for the box's water. `nodes` are needed
+  // if the problem has any.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
                const Water& next, const Window& box, const Window& counted = {},
-               kernel::Cells cells = kernel::Cells::kAnywhere) const;
+               kernel::Cells cells = kernel::Cells::kAnywhere, const Nodes& nodes = {}) const;
 
   // A cell that has only resting cells around it keeps its values, unless a step stirs it.
   bool rests(const GroundView& ground, const WaterView& water, const Window& box) const;
@@ -35,14 +38,16 @@ class Model {
  private:
   Outcome step_panels(const Terms& terms, const GroundView& ground, const WaterView& old,
                       const Water& next, const Window& box, const Window& counted,
-                      kernel::Cells cells) const;
+                      kernel::Cells cells, const Nodes& nodes) const;
   void correct_deep_faces(const Terms& terms, const GroundView& ground, const WaterView& old,
-                          const Water& next, const Window& box) const;
+                          const Water& next, const Window& box, const Nodes& nodes) const;
   Outcome step_panel(const Terms& terms, GroundView ground, const WaterView& old, const Water& next,
-                     const Window& panel, const Window& counted, kernel::Cells cells) const;
+                     const Window& panel, const Window& counted, kernel::Cells cells,
+                     const Nodes& nodes) const;
 
   const Problem& problem_;
   Forcing forcing_;
+  Structures structures_;
 };
 
 }  // namespace flood

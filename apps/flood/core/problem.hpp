@@ -10,7 +10,10 @@
 #include <string>
 #include <vector>
 
+#include "core/air_plan.hpp"
 #include "core/feed.hpp"
+#include "core/nodes.hpp"
+#include "core/structure_plans.hpp"
 #include "core/volume.hpp"
 #include "core/window.hpp"
 
@@ -70,6 +73,10 @@ struct Level {
   // At least one, in their order along the coast. A cell has the level of the nearest place on the
   // line through them.
   std::vector<LevelPoint> points;
+
+  bool is_open = false;  // only on an edge: the level is then that outside, and waves leave
+  // If set, the levels are those under so many hPa, and follow the air's pressure.
+  std::optional<double> reference_pressure;
 };
 
 // Where water leaves the grid, as if its river went on.
@@ -140,14 +147,6 @@ struct Gauge {
   Index column = 0;
 };
 
-// The east or the south face of a cell.
-struct CellFace {
-  Index row = 0;
-  Index column = 0;
-  bool is_south = false;
-  bool is_reversed = false;  // flow to the west or north counts as positive
-};
-
 // A line across which the discharge is reported.
 struct Line {
   std::string name;
@@ -174,6 +173,7 @@ struct EarlierState {
   Field greatest_speed;
   Field greatest_hazard;
   Totals totals;
+  std::vector<NodeRecord> nodes;
 };
 
 // The least of some value among cells, and the first cell that has it.
@@ -228,6 +228,10 @@ struct Problem {
   std::vector<Outflow> outflows;  // where they overlap, the last one counts
   std::vector<Rain> rains;
   std::vector<RainGrid> rain_grids;
+  AirPlan air;
+  std::vector<Levee> levees;
+  std::vector<Pipe> pipes;
+  std::vector<Breach> breaches;
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;
@@ -241,6 +245,7 @@ struct Problem {
   std::function<std::vector<std::uint64_t>()> earlier_fingerprints;
 
   Window grid() const { return {0, 0, rows, columns}; }
+  std::size_t structure_count() const { return levees.size() + pipes.size() + breaches.size(); }
   bool has_infiltration() const { return infiltration > 0 || infiltration_field; }
 };
 

@@ -6,6 +6,7 @@
 
 #include "core/deep_water.hpp"
 #include "core/hazard.hpp"
+#include "core/kicks.hpp"
 #include "core/scheme-inl.hpp"
 
 namespace flood {
@@ -48,9 +49,12 @@ Reference::Reference(const Problem& problem)
     : problem_(problem),
       ground_(problem, problem.grid().grown(1)),
       forcing_(problem),
+      structures_(problem),
+      switchboard_(problem),
       now_(problem.grid().grown(1)),
       before_(problem.grid().grown(1)),
-      arrived_(problem.grid().grown(1), 1) {
+      arrived_(problem.grid().grown(1), 1),
+      kicks_(problem.air.acts() ? problem.grid() : Window{}, 2) {
   ground_.fill_initial(problem, now_.water());
 }
 
@@ -62,7 +66,11 @@ Reference::Reference(const Problem& problem)
   std::swap(now_, before_);
   const WaterView old = before_.water();
   const Water now = now_.water();
-  const Forced forced{now.depth, arrived_.plane(0)};
+  const Forced forced{now.depth, arrived_.plane(0), {kicks_.plane(0), kicks_.plane(1)}};
+  const Nodes nodes = switchboard_.nodes();
+  const GroundView ground =
+      structures_.breaches.lowered(ground_.view(), nodes, tick.end(), grid.grown(1));
+  structures_.breaches.watch(tick, ground, old, nodes, grid);
   Survey found;
   const auto note = [&](const Survey& here, Index row, Index column) {
     if (problem_.time_step && is_too_long(problem_, tick.length, here))
@@ -76,12 +84,14 @@ Reference::Reference(const Problem& problem)
     *forced.arrived.at(row, column) = 0;
     if (-depth > found.overdraft) note({.overdraft = -depth}, row, column);
   });
-  const Volumes moved = forcing_.apply(dose, ground(), old, forced, grid);
+  structures_.pipes.convey(tick, ground, nodes, old, forced, grid, grid);
+  const Volumes moved = forcing_.apply(dose, ground, old, forced, grid);
+  if (dose.weather) kernel::find_kicks(dose.step, *dose.weather, old, forced, grid);
 
-  auto below = prepare_row(dose.step, ground(), old, forced, 0, grid.right);
+  auto below = prepare_row(dose.step, ground, old, forced, 0, grid.right);
   for (Index row = 0; row < grid.bottom; ++row) {
     const auto cells =
-        std::exchange(below, prepare_row(dose.step, ground(), old, forced, row + 1, grid.right));
+        std::exchange(below, prepare_row(dose.step, ground, old, forced, row + 1, grid.right));
     const OldFaces faces(old, row, 0);
     for (Index column = 0; column < grid.right; ++column) {
       const auto& sides = cells[column].sides;
@@ -90,8 +100,9 @@ Reference::Reference(const Problem& problem)
         const bool is_dry =
             std::max(sides[axis].depth, next.sides[axis].depth) < dose.step.dry_depth;
         return is_dry ? single::Face<float>{0, 0}
-                      : single::step_face(dose.step, sides[axis], next.sides[axis],
-                                          faces.around(axis, column));
+                      : single::step_face(
+                            dose.step, sides[axis], next.sides[axis], faces.around(axis, column),
+                            dose.weather ? forced.kicks[axis].at(row, column) : nullptr);
       };
       const auto east = face(0, cells[column + 1]);
       const auto south = face(1, below[column]);
@@ -102,14 +113,17 @@ Reference::Reference(const Problem& problem)
       if (signal > found.speed) note({.speed = signal}, row, column);
     }
   }
-  forcing_.still_held_faces(ground(), now, grid);
+  structures_.levees.spill(tick, dose.step, ground, nodes, old, now.depth, now, grid);
+  forcing_.still_held_faces(ground, now, grid);
   if (tick.deep.short_steps > 0) {
     kernel::ShortSteps steps(grid);
     copy(now, steps.water(), grid);
-    steps.take(dose.step, forcing_, ground(), old);
+    steps.take(dose.step, forcing_, ground, old,
+               structures_.levees.standing(tick, ground, nodes, grid));
     copy(steps.water(), now, grid);
   }
   if (tick.is_sounded) found.outlet_depth = dose.drains->greatest_depth(now.depth, grid);
+  switchboard_.end_step();
   return {found, moved};
 }
 

@@ -17,15 +17,19 @@ class Reference {
   void record_hazards(const HazardPeaks& peaks) const;
 
   Water water() { return now_.water(); }
-  const GroundView& ground() const { return ground_.view(); }
+  const GroundView& ground() const { return ground_.view(); }  // before any breach
+  Switchboard& switchboard() { return switchboard_; }
 
  private:
   const Problem& problem_;
   Ground ground_;
   Forcing forcing_;
+  Structures structures_;
+  Switchboard switchboard_;
   WaterBuffer now_;
   WaterBuffer before_;
   PlaneBuffer arrived_;
+  PlaneBuffer kicks_;
 };
 
 }  // namespace flood

@@ -17,6 +17,14 @@ struct GaugeReading {
   float level = 0;
 };
 
+struct StructureReading {
+  double discharge = 0;          // m3/s
+  std::optional<double> volume;  // m3 that a pipe has carried from its first end
+  std::optional<double> opened;  // when a breach began
+
+  bool operator==(const StructureReading&) const = default;
+};
+
 // Volumes in m3 since the start. Nothing is lost if
 // stored = initial + inflow + rain + level - outflow - infiltration.
 struct Balance {
@@ -27,6 +35,7 @@ struct Balance {
   double level = 0;  // net gain through cells that are held at a level
   double outflow = 0;
   double infiltration = 0;
+  double in_pipes = 0;  // a part of what is stored
 };
 
 // The state at the start, at each multiple of `gauge_every`, or at the end.
@@ -34,15 +43,17 @@ struct Report {
   double time = 0;
   std::vector<GaugeReading> gauges;  // in the order of Problem::gauges
   Balance balance;
-  std::vector<double> discharges;  // m3/s, in the order of Problem::lines
-  Totals totals;                   // the balance, exactly
+  std::vector<double> discharges;            // m3/s, in the order of Problem::lines
+  Totals totals;                             // the balance, exactly
+  std::vector<StructureReading> structures;  // of the levees, then the pipes, then the breaches
 };
 
 // What results hold beside their cells.
 struct Tables {
   double time = 0;  // of the cells
   std::vector<Report> reports;
-  std::vector<FeedRow> forcing;  // all that the run has taken
+  std::vector<FeedRow> forcing;   // all that the run has taken
+  std::vector<NodeRecord> nodes;  // in order of node and age
 };
 
 // The cells of a window, where they lie.

@@ -280,8 +280,9 @@ HWY_INLINE Face<V> fill_face(const Coefficients& step, const Side<V>& here, cons
 
 template <class V>
 HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
-                             const Surroundings<V>& old) {
-  const V pushed = push_face(step, here, next, old);
+                             const Surroundings<V>& old, const V* kick) {
+  V pushed = push_face(step, here, next, old);
+  if (kick) pushed = pushed + *kick;
   return fill_face(step, here, next, old, pushed, brake_face(here, next, pushed));
 }
 

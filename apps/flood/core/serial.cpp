@@ -15,7 +15,10 @@ namespace {
 class Record {
  public:
   Record(const Problem& problem, Reference& model)
-      : problem_(&problem), grid_(problem.grid()), planes_(4 * grid_.size()) {
+      : problem_(&problem),
+        meters_(std::make_shared<StructureMeters>(problem)),
+        grid_(problem.grid()),
+        planes_(4 * grid_.size()) {
     read_earlier_peaks(problem, peaks(), hazard_peaks());
     after(start_of(problem), {}, model);
   }
@@ -34,14 +37,15 @@ class Record {
     if (!tick.ends_report) return;
     // A longer duration may have moved the report.
     readings_.resize(tick.report);
-    readings_.emplace_back().add_readings(tick.report, *problem_, model.ground(), water, grid_);
+    readings_.emplace_back().add_readings(tick.report, *problem_, *meters_, model.ground(), water,
+                                          model.switchboard().nodes(), grid_);
   }
 
   void write(const Results& results, Reference& model, const Clock& clock,
              const std::vector<FeedRow>& forcing) {
     for (const Ledger& readings : readings_) ledger_.add(readings);
     const auto reports = make_reports(*problem_, ledger_.entries(), clock.next_report());
-    write_alone(results, {clock.time(), reports, forcing},
+    write_alone(results, {clock.time(), reports, forcing, model.switchboard().records()},
                 final_cells(model.ground(), model.water(), peaks(), hazard_peaks()));
   }
 
@@ -51,6 +55,7 @@ class Record {
   HazardPeaks hazard_peaks() { return {plane(2), plane(3)}; }
 
   const Problem* problem_;
+  std::shared_ptr<const StructureMeters> meters_;
   Window grid_;
   std::vector<float> planes_;
   Ledger ledger_;
@@ -87,6 +92,7 @@ Summary run_serial(const Problem& given, Results* results) {
   while (!clock.finished(problem)) {
     copy(model->water(), kept.water(), grid);
     const std::optional<Record> kept_record = record;
+    const Switchboard kept_nodes = model->switchboard();
     Survey found;
     Soundings depths;
     do {
@@ -98,11 +104,14 @@ Summary run_serial(const Problem& given, Results* results) {
     } while (!clock.ends_period(problem));
     if (clock.awaits_review() && !clock.review(problem, found, depths)) {
       copy(kept.water(), model->water(), grid);
+      model->switchboard() = kept_nodes;
       record = kept_record;
     } else if (take_news(updates, clock.time())) {
       clock.follow(problem);
       copy(model->water(), kept.water(), grid);
+      Switchboard nodes = model->switchboard();
       copy(kept.water(), model.emplace(problem).water(), grid);
+      model->switchboard() = std::move(nodes);
     }
   }
   if (record) record->write(*results, *model, clock, updates.taken());

@@ -16,6 +16,10 @@ std::vector<Series*> series_of(Problem& problem) {
   for (Level& level : problem.levels) {
     for (LevelPoint& point : level.points) all.push_back(&point.level);
   }
+  for (Pipe& pipe : problem.pipes) {
+    if (auto* pump = std::get_if<Pump>(&pipe.kind)) all.push_back(&pump->discharge);
+  }
+  for_each_value(problem.air, [&](AirValue& value) { all.push_back(&value.series); });
   return all;
 }
 

@@ -41,6 +41,8 @@ using WaterView = WaterPlanes<const float>;
 struct Forced {
   Plane<float> depth;
   Plane<float> arrived;  // the part of it that inflows have brought, at rest. Absent with none
+  // m/s that the weather adds to the east and the south faces, before friction. Absent with none.
+  std::array<Plane<float>, 2> kicks;
 };
 
 // Each cell's greatest depth so far, and the time at which it first reached the dry depth. Both

@@ -1,0 +1,86 @@
+#include "core/breaches.hpp"
+
+namespace flood {
+namespace {
+
+// Rain on a levee's crown stands high, but sets nothing off.
+constexpr float kLeastPressingDepth = 0.1F;  // m
+
+// With room for vectors that load beyond the ends of its rows.
+Plane<float> copy_for_thread(const Plane<const float>& bed, const Window& cells) {
+  thread_local std::vector<float> memory;
+  memory.resize(std::max(memory.size(), cells.size() + 4 * kLineCells));
+  const Plane<float> copy{&memory[2 * kLineCells], cells};
+  for (Index row = cells.top; row < cells.bottom; ++row)
+    std::copy_n(bed.at(row, cells.left), cells.columns(), copy.at(row, cells.left));
+  return copy;
+}
+
+}  // namespace
+
+float worn_down(const Breach& breach, float height, double seconds) {
+  if (seconds <= 0 || height <= breach.bottom || height >= kWall) return height;
+  if (seconds >= breach.duration) return breach.bottom;
+  return static_cast<float>(height + (breach.bottom - height) * (seconds / breach.duration));
+}
+
+std::size_t Breaches::node_at(std::size_t breach, Index row, Index column) const {
+  const Window cells = in_and_around(problem_.breaches[breach], problem_);
+  return first_nodes_[breach] + (row - cells.top) * cells.columns() + column - cells.left;
+}
+
+std::optional<double> Breaches::start_of(std::size_t breach, const Nodes& nodes, Index row,
+                                         Index column) const {
+  if (!problem_.breaches[breach].level) return problem_.breaches[breach].start;
+  const NodeState state = nodes.old(node_at(breach, row, column));
+  return state.is_on ? std::optional(state.since) : std::nullopt;
+}
+
+// All cells come to know the earliest start.
+void Breaches::watch(const Tick& tick, const GroundView& ground, const WaterView& old,
+                     const Nodes& nodes, const Window& box) const {
+  for (std::size_t number = 0; number < first_nodes_.size(); ++number) {
+    const Breach& breach = problem_.breaches[number];
+    if (!breach.level) continue;
+    const Window cells = in_and_around(breach, problem_);
+    for_each_cell(cells & box, [&](Index row, Index column) {
+      const float depth = *old.depth.at(row, column);
+      std::optional<double> start;
+      if (depth >= kLeastPressingDepth && *ground.bed.at(row, column) + depth >= *breach.level)
+        start = tick.start;
+      const Window near = Window{row, column, row + 1, column + 1}.grown(1) & cells;
+      for_each_cell(near, [&](Index y, Index x) {
+        const std::optional<double> known = start_of(number, nodes, y, x);
+        if (known && (!start || known < start)) start = known;
+      });
+      if (start) nodes.set(node_at(number, row, column), {.since = *start, .is_on = 1});
+    });
+  }
+}
+
+GroundView Breaches::lowered(GroundView ground, const Nodes& nodes, double time,
+                             const Window& cells) const {
+  Plane<float> bed;
+  for (std::size_t number = 0; number < first_nodes_.size(); ++number) {
+    const Breach& breach = problem_.breaches[number];
+    for_each_cell(breach.cells & cells, [&](Index row, Index column) {
+      const std::optional<double> start = start_of(number, nodes, row, column);
+      if (!start || time <= *start) return;
+      if (!bed.data) ground.bed = bed = copy_for_thread(ground.bed, cells);
+      *bed.at(row, column) = worn_down(breach, *bed.at(row, column), time - *start);
+    });
+  }
+  return ground;
+}
+
+float Breaches::lowered(const CellFace& face, float crest, const Nodes& nodes, double time) const {
+  for (std::size_t number = 0; number < first_nodes_.size(); ++number) {
+    const Breach& breach = problem_.breaches[number];
+    if (!breach.takes(face)) continue;
+    if (const auto start = start_of(number, nodes, face.row, face.column))
+      crest = worn_down(breach, crest, time - *start);
+  }
+  return crest;
+}
+
+}  // namespace flood

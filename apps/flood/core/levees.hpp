@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/breaches.hpp"
+#include "core/by_cell.hpp"
+
+namespace flood {
+
+// All of a problem's levees and weirs. A face whose crest stands above the ground on both its sides
+// gets the flow of a weir in place of the scheme's.
+class Levees {
+ public:
+  // Of all that lie on a face, the highest.
+  struct Piece : CellFace {
+    float height = 0;
+    float coefficient = 0;  // for the face's whole width
+    std::size_t levee = 0;
+  };
+
+  explicit Levees(const Problem& problem);
+
+  const ByCell<Piece>& pieces() const { return pieces_; }
+
+  // Sets those faces of the box in `next`, from the depths of the box and its far sides.
+  void spill(const Tick& tick, const scheme::Coefficients& step, const GroundView& ground,
+             const Nodes& nodes, const WaterView& old, const Plane<const float>& depth,
+             const Water& next, const Window& box) const;
+
+  // The faces of these cells that it sets.
+  std::vector<CellFace> standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
+                                 const Window& cells) const;
+
+ private:
+  void for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
+                         const Window& cells, const auto& action) const;
+
+  Breaches breaches_;
+  ByCell<Piece> pieces_;
+};
+
+}  // namespace flood

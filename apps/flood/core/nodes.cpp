@@ -1,0 +1,81 @@
+#include "core/nodes.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "core/breaches.hpp"
+
+namespace flood {
+
+Wiring::Wiring(const Problem& problem) {
+  std::map<std::string, int> counts;  // several may lie side by side in the same cells
+  const auto add_part = [&](const std::string& place, std::size_t count) {
+    parts.push_back({fmt::format("{} #{}", place, ++counts[place]), nodes.size(), count});
+  };
+  for (const Pipe& pipe : problem.pipes) {
+    const auto& [from, to] = pipe.ends;
+    const bool is_pump = std::holds_alternative<Pump>(pipe.kind);
+    add_part(fmt::format("{} {} {} {} {}", is_pump ? "pump" : "culvert", from.row, from.column,
+                         to.row, to.column),
+             2);
+    links.push_back({nodes.size() + 1, nodes.size(), pipe.cells_apart()});
+    links.push_back({nodes.size(), nodes.size() + 1, pipe.cells_apart()});
+    nodes.push_back({from.row, from.column});
+    nodes.push_back({to.row, to.column});
+  }
+  for (const Breach& breach : problem.breaches) {
+    first_of_breach.push_back(nodes.size());
+    if (!breach.level) continue;
+    const auto [top, left, bottom, right] = breach.cells;
+    const Window cells = in_and_around(breach, problem);
+    add_part(fmt::format("breach {} {} {} {}", top, left, bottom, right), cells.size());
+    for_each_cell(cells, [&](Index row, Index column) { nodes.push_back({row, column}); });
+  }
+}
+
+Switchboard::Switchboard(const Problem& problem) {
+  Wiring wiring(problem);
+  links_ = std::move(wiring.links);
+  old_.resize(wiring.nodes.size());
+  for (const Wiring::Link& link : links_) on_the_way_.emplace_back(link.delay);
+  restore(problem.earlier.nodes);
+}
+
+Nodes Switchboard::nodes() {
+  return {[this](std::size_t node) { return old_[node]; },
+          [this](std::size_t node, const NodeState& state) { next_[node] = state; }};
+}
+
+void Switchboard::end_step() {
+  for (const Wiring::Link& link : links_) {
+    std::deque<Signal>& signals = on_the_way_[link.to];
+    next_[link.to].heard = signals.back();
+    signals.pop_back();
+    signals.push_front(next_[link.from].said);
+  }
+  old_ = next_;
+}
+
+std::vector<NodeRecord> Switchboard::records() const {
+  std::vector<NodeRecord> records;
+  for (std::size_t node = 0; node < old_.size(); ++node) {
+    records.push_back({node, NodeRecord::kOwn, old_[node]});
+    for (Index age = 0; node < links_.size() && age < links_[node].delay; ++age)
+      records.push_back({node, age, {.said = on_the_way_[node][age]}});
+  }
+  return records;
+}
+
+void Switchboard::restore(std::span<const NodeRecord> records) {
+  for (const auto& [node, age, state] : records) {
+    if (age == NodeRecord::kOwn) {
+      old_[node] = state;
+    } else {
+      on_the_way_[node][age] = state.said;
+    }
+  }
+  next_ = old_;
+}
+
+}  // namespace flood

@@ -1,0 +1,66 @@
+#include "core/open_edges.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace flood {
+namespace {
+
+// In m2/s, through the face opposite that side.
+float flow_toward(Edge side, const WaterView& old, Index row, Index column) {
+  if (side == Edge::kNorth) return -*old.south.at(row, column);
+  if (side == Edge::kSouth) return *old.south.at(row - 1, column);
+  return side == Edge::kWest ? -*old.east.at(row, column) : *old.east.at(row, column - 1);
+}
+
+// The condition holds in the middle of the step, and at the cell's centre, where the flow is the
+// mean of its two faces'. That halves the cell, which short steps would not bear. So in deep water
+// it holds for the outer face's flow instead (journal/flood-surge.md).
+float radiated(std::span<const LevelEdge> edges, const scheme::Coefficients& step,
+               const DepthAtLevel& outside, const WaterView& old, float depth, Index row,
+               Index column) {
+  const float before = *old.depth.at(row, column);
+  const bool is_deep = step.deep.short_steps > 0 && before > step.deep.common_depth;
+  float rise = depth - before;
+  float inertia = 1;
+  bool has_sea = false;
+  for (const LevelEdge& edge : edges) {
+    if (!edge.cells.contains(row, column)) continue;
+    const float sea = outside(edge.place_of(row, column), row, column);
+    const float courant = std::sqrt(step.gravity * step.courant * std::max(before, sea));
+    const float weight = is_deep ? courant / 2 : courant;
+    if (!is_deep) rise += step.courant * flow_toward(edge.side, old, row, column);
+    rise += 2 * weight * (sea - before);
+    inertia += weight;
+    has_sea |= sea > 0;
+  }
+  const float after = std::max(before + rise / inertia, 0.0F);
+  return has_sea ? after : std::min(after, depth);
+}
+
+}  // namespace
+
+LevelEdge::LevelEdge(const Level& level, std::size_t first_point, const Window& grid)
+    : side(*level.edge), cells(cells_on(side, grid)) {
+  for_each_cell(cells, [&](Index row, Index column) {
+    places.push_back(nearest_place(level, first_point, row, column));
+  });
+}
+
+Volume radiate(std::span<const LevelEdge> edges, const scheme::Coefficients& step,
+               const DepthAtLevel& outside, const WaterView& old, const Plane<float>& depth,
+               const Window& box) {
+  Volume gain = 0;
+  for (std::size_t edge = 0; edge < edges.size(); ++edge) {
+    for_each_cell(edges[edge].cells & box, [&](Index row, Index column) {
+      const auto has_cell = [&](const LevelEdge& one) { return one.cells.contains(row, column); };
+      if (std::ranges::any_of(edges.first(edge), has_cell)) return;
+      float& value = *depth.at(row, column);
+      const float after = radiated(edges, step, outside, old, value, row, column);
+      gain += volume_of(after) - volume_of(std::exchange(value, after));
+    });
+  }
+  return gain;
+}
+
+}  // namespace flood

@@ -1,0 +1,111 @@
+#include "core/pipes.hpp"
+
+#include <cmath>
+
+#include "core/culvert.hpp"
+#include "core/grains.hpp"
+
+namespace flood {
+namespace {
+
+// An end learns only after a round trip what its water has done to the other. So in each round
+// trip its flow may grow by this share of itself, and of the flow that would bring one cell up to
+// its level. Even a pit of one cell then settles (journal/flood-structures.md).
+constexpr double kGrowthOfFlow = 0.25;
+constexpr double kGrowthForPit = 0.2;
+
+// The most grains, up to so many, that change this depth exactly.
+std::int64_t whole_grains(double grains, float depth) {
+  const double size = scheme::grain_scale(depth) / scheme::kGrainScale;
+  return static_cast<std::int64_t>(std::floor(grains / size) * size);
+}
+
+float depth_of(std::int64_t grains) {
+  return static_cast<float>(static_cast<double>(grains) * scheme::kGrain);
+}
+
+// These give the m3/s that are to enter at an end.
+
+double pumped(const Pump& pump, const Tick& tick, NodeState& state) {
+  const float level = state.said.bed + state.said.depth;
+  state.is_on = !pump.levels || level >= pump.levels->start_level ||
+                (state.is_on && level > pump.levels->stop_level);
+  return state.is_on ? pump.discharge.integral(tick.start, tick.end()) / tick.length : 0;
+}
+
+double let_in(const Culvert& culvert, const NodeState& state, double round_trip_steps,
+              double cell_area_per_step) {
+  const Signal& here = state.said;
+  const Signal& there = state.heard;
+  if (!there.is_sent) return 0;
+  const double floor = culvert.invert.value_or(std::max(here.bed, there.bed));
+  const double head = here.bed - floor + here.depth;
+  const double tail = there.bed - floor + there.depth;
+  const double fills_pit = std::max(head - tail, 0.0) * cell_area_per_step / round_trip_steps;
+  const double growth = kGrowthOfFlow * state.flow + kGrowthForPit * fills_pit;
+  return std::min(steady_flow(culvert, head, tail), state.flow + growth / round_trip_steps);
+}
+
+std::vector<Pipes::End> ends_of(const Problem& problem) {
+  std::vector<Pipes::End> ends;
+  for (const Pipe& pipe : problem.pipes) {
+    for (const auto& [row, column] : pipe.ends) ends.push_back({row, column, ends.size()});
+  }
+  return ends;
+}
+
+}  // namespace
+
+Pipes::Pipes(const Problem& problem) : problem_(problem), ends_(ends_of(problem)) {}
+
+bool Pipes::end_in(const Window& cells) const {
+  bool is_found = false;
+  ends_.for_each_in(cells, [&](const End&) { is_found = true; });
+  return is_found;
+}
+
+void Pipes::convey(const Tick& tick, const GroundView& ground, const Nodes& nodes,
+                   const WaterView& old, const Forced& forced, const Window& cells,
+                   const Window& box) const {
+  ends_.for_each_in(cells, [&](const End& end) {
+    const auto& [row, column, node] = end;
+    NodeState state = nodes.old(node);
+    // It goes by the water that the last step has left, as a gauge there shows it.
+    state.said = {state.said.taken, *ground.bed.at(row, column), *old.depth.at(row, column), 1};
+    state =
+        step_end(end, tick, state, *forced.depth.at(row, column), *forced.arrived.at(row, column));
+    if (box.contains(row, column)) nodes.set(node, state);
+  });
+}
+
+NodeState Pipes::step_end(const End& end, const Tick& tick, NodeState state, float& depth,
+                          float& arrived) const {
+  const std::int64_t given =
+      whole_grains(static_cast<double>(state.heard.taken - state.given), depth);
+  state.given += given;
+  depth += depth_of(given);
+  arrived += depth_of(given);
+
+  const Pipe& pipe = problem_.pipes[end.pipe()];
+  const double area_per_step = problem_.cell_size * problem_.cell_size / tick.length;
+  double flow = 0;
+  if (const auto* culvert = std::get_if<Culvert>(&pipe.kind)) {
+    const double round_trip_steps = 2 * static_cast<double>(pipe.cells_apart() + 2);
+    if (end.is_first() || !culvert->has_flap)
+      flow = let_in(*culvert, state, round_trip_steps, area_per_step);
+  } else if (end.is_first()) {
+    flow = pumped(std::get<Pump>(pipe.kind), tick, state);
+  }
+  flow = std::min(flow, depth * area_per_step);
+
+  const double due =
+      std::min(state.owed + flow / area_per_step / scheme::kGrain, depth / scheme::kGrain);
+  const std::int64_t taken = whole_grains(due, depth);
+  depth -= depth_of(taken);
+  state.said.taken += taken;
+  state.owed = due - static_cast<double>(taken);
+  state.flow = static_cast<float>(flow);
+  return state;
+}
+
+}  // namespace flood

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cmath>
+
+#include "core/structure_plans.hpp"
+
+namespace flood {
+
+// A cell's centre is at its index plus a half.
+struct GridPoint {
+  double row = 0;
+  double column = 0;
+};
+
+// Calls `visit(face, share of the way)` for the faces that part the centres on a line's left from
+// those on its right. They join the corners nearest to its ends, so the stairs of lines that meet
+// leave no gap. Flow to the left is positive.
+void walk_stair(const GridPoint& from, const GridPoint& to, const auto& visit) {
+  const auto corner = [](double place) { return static_cast<Index>(std::floor(place + 0.5)); };
+  const double rows = std::abs(to.row - from.row);
+  const double columns = std::abs(to.column - from.column);
+  const bool runs_north = to.row < from.row;
+  const bool runs_east = to.column > from.column;
+  Index row = corner(from.row);
+  Index column = corner(from.column);
+  while (row != corner(to.row) || column != corner(to.column)) {
+    const double down = std::abs(static_cast<double>(row) + (runs_north ? -0.5 : 0.5) - from.row);
+    const double across =
+        std::abs(static_cast<double>(column) + (runs_east ? 0.5 : -0.5) - from.column);
+    if (column == corner(to.column) || (row != corner(to.row) && down * columns < across * rows)) {
+      visit(CellFace{runs_north ? --row : row++, column - 1, false, runs_north}, down / rows);
+    } else {
+      visit(CellFace{row - 1, runs_east ? column++ : --column, true, runs_east}, across / columns);
+    }
+  }
+}
+
+}  // namespace flood

@@ -1,0 +1,92 @@
+// What a scenario says of the structures that its grid cannot resolve. Heights are in metres on the
+// bed's datum.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/series.hpp"
+#include "core/window.hpp"
+
+namespace flood {
+
+// The east or the south face of a cell.
+struct CellFace {
+  Index row = 0;
+  Index column = 0;
+  bool is_south = false;
+  bool is_reversed = false;  // flow to the west or north counts as positive
+
+  Index next_row() const { return row + (is_south ? 1 : 0); }
+  Index next_column() const { return column + (is_south ? 0 : 1); }
+  Window both_cells() const { return {row, column, next_row() + 1, next_column() + 1}; }
+};
+
+// One face's piece of a levee.
+struct Crest {
+  CellFace face;
+  float height = 0;
+  float length = 1;  // in cells. It is less where a stair of faces stands for an oblique line
+};
+
+// A levee or a weir: a thin wall between cells, over which water spills.
+struct Levee {
+  std::string name;
+  std::vector<Crest> crests;
+  float coefficient = 1.705F;  // the free flow in m2/s for a head of 1 m, here of a broad crest
+};
+
+struct Pump {
+  // Of the water at its first end.
+  struct Switch {
+    float start_level = 0;
+    float stop_level = 0;  // below the other
+  };
+
+  Series discharge;              // m3/s, not negative
+  std::optional<Switch> levels;  // with none, it always runs
+};
+
+struct Culvert {
+  float width = 1;
+  float height = 1;
+  bool is_round = false;  // both are then its diameter
+  float length = 0;
+  std::optional<float> invert;  // its floor. Else the higher ground of its ends
+  float loss = 1.5F;            // at its inlet and outlet together, in velocity heads
+  float manning = 0.013F;
+  bool has_flap = false;  // so that water only enters at its first end
+};
+
+// Takes water from one cell to another, however far apart they are.
+struct Pipe {
+  struct End {
+    Index row = 0;
+    Index column = 0;
+  };
+
+  std::string name;
+  std::array<End, 2> ends;
+  std::variant<Pump, Culvert> kind;
+
+  // At least 1.
+  Index cells_apart() const {
+    return std::max(std::abs(ends[0].row - ends[1].row), std::abs(ends[0].column - ends[1].column));
+  }
+};
+
+// Lowers the ground of some cells, and the crests on their faces, at an even pace.
+struct Breach {
+  std::string name;
+  Window cells;
+  double start = 0;
+  std::optional<float> level;  // if set, it starts once water in or beside the cells is so high
+  double duration = 0;
+  float bottom = 0;
+
+  bool takes(const CellFace& face) const { return !(face.both_cells() & cells).empty(); }
+};
+
+}  // namespace flood

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "polder/job.hpp"
-#include "polder/stencil_core.hpp"
+#include "polder/stencil_network.hpp"
 
 namespace polder {
 
@@ -126,6 +126,43 @@ class Slice {
     }
   }
 
+  // A node's value. In a kernel it is the old one, and its cell may be anywhere within the reach.
+  template <class T>
+  T read(Network<T> network, std::size_t node) const {
+    return Node<T, N>(raw_, {network.id, node}).value();
+  }
+
+  // Calls `visit(node)` for each of the network's nodes in the box, by cell and then by number.
+  template <class T, class Visit>
+  void for_each_node(Network<T> network, Visit visit) const {
+    if (raw_.networks == nullptr) return;
+    for (const std::size_t number : raw_.networks->nodes_in(network.id, raw_.box)) {
+      visit(Node<T, N>(raw_, {network.id, number}));
+    }
+  }
+
+  // Sets each of those nodes to `formula(node)`, which may also change the node's cell. A node that
+  // a kernel does not set keeps its value.
+  template <class T, class Formula>
+  void set(Network<T> network, Formula formula) const {
+    for_each_node(network, [&](const Node<T, N>& node) {
+      T value = formula(node);
+      raw_.networks->set(raw_, {network.id, node.number()}, core::without_padding(value));
+    });
+  }
+
+  // In a slice of own(). Calls `visit(link, age, value)` for the values that are yet to be heard,
+  // each of which comes up once in the whole job. It may change them. The last step's have age 0.
+  template <class T, class Visit>
+  void for_each_in_transit(Network<T> network, Visit visit) const {
+    if (raw_.networks == nullptr) return;
+    for (const auto& [link, age, bytes] : raw_.networks->in_transit(raw_, network.id)) {
+      T value = core::value_in<T>(bytes);
+      visit(link, age, value);
+      std::ranges::copy(core::without_padding(value), bytes.begin());
+    }
+  }
+
  private:
   core::RawSlice raw_;
 };
@@ -216,6 +253,15 @@ class Stencil {
   template <Plain T>
   Constant<T> constant(Load<T> load, const Value<T>& outside = {}) {
     return constant<T>({}, std::move(load), outside);
+  }
+
+  // A node on each of the `cells`, numbered in that order. Their cells are always stirred.
+  template <Plain T>
+  Network<T> network(std::string name, const std::vector<Point<N>>& cells,
+                     std::vector<Link> links = {}) {
+    core::NetworkSpec spec{std::move(name), sizeof(T), {}, std::move(links)};
+    for (const Point<N>& cell : cells) spec.cells.push_back(core::widen(cell));
+    return {core_->add_network(std::move(spec))};
   }
 
   // As Job::inherit, for a field or a record, and its part of the kept copy. The cells come from

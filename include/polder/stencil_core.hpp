@@ -1,6 +1,7 @@
 // The untyped stencil beneath polder/stencil.hpp, which documents it, and beneath bindings.
 #pragma once
 
+#include <bit>
 #include <cstring>
 #include <memory>
 #include <optional>
@@ -32,6 +33,14 @@ struct StencilOptions {
 struct Advanced {
   Index steps = 0;
   Index taken = 0;
+};
+
+// In a network, node `to` hears what node `from` set `delay` steps before. A delay of 0 stands for
+// the least that their distance allows.
+struct Link {
+  std::size_t from = 0;
+  std::size_t to = 0;
+  Index delay = 0;
 };
 
 }  // namespace polder
@@ -76,7 +85,11 @@ template <class T, class Formula>
   fill_run(count - kRun);
 }
 
+class Networks;
+
 struct RawSlice {
+  enum class Purpose : std::uint8_t { kRead, kStep, kOwn };
+
   Box<3> box;
   Box<3> owned;
   Index step = 0;
@@ -84,6 +97,9 @@ struct RawSlice {
   std::span<std::byte* const> now;   // by field
   std::span<std::byte* const> next;  // differs from `now` for stepped fields alone
   const std::function<void(std::size_t field)>* before_change = nullptr;  // in a slice of own()
+  Purpose purpose = Purpose::kRead;
+  Networks* networks = nullptr;  // null on a worker without cells
+  Index steps_ahead = 0;         // of the networks' present
 
   std::byte* to_change(std::size_t field) const {
     if (before_change != nullptr) (*before_change)(field);
@@ -97,6 +113,53 @@ struct FieldSpec {
   std::function<void(const RawSlice&)> load;
   std::string name;  // may be empty
 };
+
+struct NetworkSpec {
+  std::string name;
+  std::size_t element_bytes = 0;
+  std::vector<Point<3>> cells;  // by node
+  std::vector<Link> links;
+};
+
+struct NodeId {
+  std::size_t network = 0;
+  std::size_t number = 0;
+};
+
+struct InTransit {
+  std::size_t link = 0;
+  Index age = 0;
+  std::span<std::byte> value;
+};
+
+// A node must be in the slice's box.
+class Networks {
+ public:
+  virtual ~Networks() = default;
+
+  virtual Point<3> cell_of(NodeId node) const = 0;
+  virtual std::vector<std::size_t> nodes_in(std::size_t network, const Box<3>& box) const = 0;
+  virtual Bytes value_of(const RawSlice& slice, NodeId node) = 0;
+  virtual Bytes heard(const RawSlice& slice, NodeId node, std::size_t link) = 0;
+  virtual void set(const RawSlice& slice, NodeId node, Bytes value) = 0;
+  virtual std::vector<InTransit> in_transit(const RawSlice& slice, std::size_t network) = 0;
+};
+
+template <class T>
+T value_in(Bytes bytes) {
+  std::array<std::byte, sizeof(T)> copy{};
+  std::ranges::copy(bytes, copy.begin());
+  return std::bit_cast<T>(copy);
+}
+
+// So that what is sent of it does not depend on the stack's past.
+template <class T>
+Bytes without_padding(T& value) {
+#if __has_builtin(__builtin_clear_padding)
+  __builtin_clear_padding(&value);
+#endif
+  return bytes_of(value);
+}
 
 struct RawRules {
   std::function<void(const RawSlice&)> kernel;
@@ -121,6 +184,7 @@ class Stencil {
   virtual ~Stencil() = default;
 
   virtual std::size_t add_field(FieldSpec spec) = 0;
+  virtual std::size_t add_network(NetworkSpec spec) = 0;
   virtual ArrayId declare_as_array(std::size_t field, Element element) = 0;
   virtual void inherit(std::size_t field, std::string_view saved_as) = 0;
   virtual std::optional<Advanced> advance_of(const Predecessor& old) = 0;

@@ -64,6 +64,7 @@ void Canvas::hold(const Box3& cells) {
       frame_ && frame_->fits(window) && frame_->capacity <= kMostWaste * snug.capacity;
   if (!stays) reframe(snug, kept);
   cells_ = cells;
+  networks_.hold(cells);
   for (const Box3& box : difference({&window, 1}, {&grid_.bounds, 1})) set_outside(box);
   for (Box3& box : unloaded_) box = overlap(box, kept);
   std::erase(unloaded_, Box3{});
@@ -143,7 +144,18 @@ void Canvas::load_constants() {
 
 core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
   const Index now = (present_ + steps_ahead) % 2;
-  return {box, box, 0, frame_->addressing, buffers_.at(now), buffers_.at(1 - now)};
+  return {.box = box,
+          .owned = box,
+          .addressing = frame_->addressing,
+          .now = buffers_.at(now),
+          .next = buffers_.at(1 - now),
+          .networks = &networks_,
+          .steps_ahead = steps_ahead};
+}
+
+void Canvas::pass(Index steps) {
+  present_ = (present_ + steps) % 2;
+  networks_.pass(steps);
 }
 
 // Visits the row in both buffers, with its length.

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "polder/stencil_core.hpp"
-#include "stencil/grid.hpp"
+#include "stencil/networks.hpp"
 #include "stencil/pages.hpp"
 #include "stencil/threads.hpp"
 
@@ -14,8 +14,9 @@ namespace polder::stencil {
 class Canvas {
  public:
   // If the window `may_move`, memory is laid out with room for that.
-  Canvas(const Grid& grid, std::span<const core::FieldSpec> fields, bool may_move, Threads& threads)
-      : grid_(grid), fields_(fields), may_move_(may_move), threads_(threads) {}
+  Canvas(const Grid& grid, std::span<const core::FieldSpec> fields, Networks& networks,
+         bool may_move, Threads& threads)
+      : grid_(grid), fields_(fields), networks_(networks), may_move_(may_move), threads_(threads) {}
 
   // Makes these the cells that it holds. Those that it held before keep their values in both
   // buffers.
@@ -31,13 +32,14 @@ class Canvas {
   // A stepped field has two buffers. The step that is so many after the present reads `now` and
   // writes `next`.
   core::RawSlice slice(const Box3& box, Index steps_ahead = 0) const;
-  void pass(Index steps) { present_ = (present_ + steps) % 2; }
+  void pass(Index steps);
 
   // Gives the other buffer the values that are so many steps after the present.
   void mirror(const Box3& box, Index steps_ahead = 0) const;
   bool is_mirrored(const Box3& box) const;
 
   std::span<const core::FieldSpec> fields() const { return fields_; }
+  Networks& networks() const { return networks_; }
   std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }
 
  private:
@@ -58,6 +60,7 @@ class Canvas {
 
   Grid grid_;
   std::span<const core::FieldSpec> fields_;
+  Networks& networks_;
   bool may_move_;
   Threads& threads_;
   Box3 cells_;

@@ -25,12 +25,14 @@ std::vector<Move> between_equal_areas(const Grid& grid, const Teams& before, con
 }  // namespace
 
 CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads,
-                     Index stride, std::span<const core::FieldSpec> fields)
+                     Index stride, std::span<const core::FieldSpec> fields,
+                     std::span<const core::NetworkSpec> networks)
     : worker_(worker),
       grid_(grid),
       stride_(stride),
       threads_(threads),
-      canvas_(grid, fields, teams.count() > 1, threads_),
+      networks_(grid, networks),
+      canvas_(grid, fields, networks_, teams.count() > 1, threads_),
       rest_map_(grid, canvas_, threads_) {
   join(teams);
 }
@@ -52,6 +54,7 @@ core::RawSlice CellOwner::own() {
   rest_map_.forget(box());
   core::RawSlice slice = canvas_.slice(box());
   slice.next = slice.now;
+  slice.purpose = core::RawSlice::Purpose::kOwn;
   return slice;
 }
 
@@ -93,12 +96,13 @@ std::vector<Bytes> CellOwner::pack_cells(Packer& packer) {
   return std::move(packer.pack(canvas_, 0, {&cells, 1}, threads_, &boundary_copy_).front());
 }
 
-void CellOwner::load(PlannerTree::State plans, Bytes cells) {
+void CellOwner::load(PlannerTree::State plans, Bytes cells, Bytes networks) {
   itinerary_ = plans.itinerary;
   planners_.value().restore(std::move(plans));
   own();
   const Manifest whole{{}, box(), box()};
   unpack(canvas_, 0, {&whole, 1}, cut_into_forms(canvas_, whole, cells), threads_);
+  networks_.unpack({grid_, 0, box(), box()}, networks);
 }
 
 std::uint64_t CellOwner::digest_of_sample(std::uint64_t seed) const {

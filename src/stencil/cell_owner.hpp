@@ -24,7 +24,7 @@ class CellOwner {
 
   // It starts with an equal share among the `teams`, or with nothing if it leads none of them.
   CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads, Index stride,
-            std::span<const core::FieldSpec> fields);
+            std::span<const core::FieldSpec> fields, std::span<const core::NetworkSpec> networks);
 
   const Box3& box() const { return itinerary_.own.box; }
   void lay_out() { hold(box()); }
@@ -49,7 +49,8 @@ class CellOwner {
   std::optional<PlannerTree::State> plans() const;
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> pack_cells(Packer& packer);
-  void load(PlannerTree::State plans, core::Bytes cells);
+  std::string pack_networks() { return networks_.pack({grid_, 0, box(), box()}); }
+  void load(PlannerTree::State plans, core::Bytes cells, core::Bytes networks);
   std::uint64_t digest_of_sample(std::uint64_t seed) const;
 
  private:
@@ -67,6 +68,7 @@ class CellOwner {
   std::optional<PlannerTree> planners_;  // none in a hand-over
   Itinerary itinerary_;                  // of the present leg
   PaceMeter meter_;
+  Networks networks_;
   Canvas canvas_;
   RestMap rest_map_;
   std::deque<Pyramid> pyramids_;  // of the legs that are prepared, from the present one

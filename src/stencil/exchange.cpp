@@ -1,4 +1,4 @@
-// A packet's last part has the notes, and is empty if there are none.
+// A packet's last two parts have the networks' values and the notes. Either may be empty.
 #include "stencil/exchange.hpp"
 
 #include "model/codec.hpp"
@@ -15,8 +15,9 @@ Manifest& Exchange::Dealings::with(int rank) {
   return manifests[at];
 }
 
-Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, const PlannerTree::Post& post)
-    : boxes_{itinerary.own.box} {
+Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, const PlannerTree::Post& post,
+                   Networks& networks)
+    : zones_(zones), itinerary_(itinerary), networks_(networks), boxes_{itinerary.own.box} {
   for (const Move& partner : itinerary.partners) {
     if (Manifest going = zones.manifest(itinerary.own.box, partner.next); !going.empty()) {
       out_.with(partner.rank) = std::move(going);
@@ -25,6 +26,8 @@ Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, const Planner
       in_.with(partner.rank) = std::move(coming);
       boxes_.push_back(partner.box);
     }
+    if (networks.any_in(passage(itinerary.own, partner))) out_.with(partner.rank);
+    if (networks.any_in(passage(partner, itinerary.own))) in_.with(partner.rank);
   }
   for (const auto& [rank, notes] : post.notes) {
     out_.with(rank);
@@ -33,10 +36,18 @@ Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, const Planner
   for (const int rank : post.sources) in_.with(rank);
 }
 
+Move Exchange::partner(int rank) const {
+  const auto found = std::ranges::find(itinerary_.partners, rank, &Move::rank);
+  return found == itinerary_.partners.end() ? Move{rank} : *found;
+}
+
 void Exchange::send(core::Worker& worker, core::StepId step,
                     std::vector<std::vector<Bytes>> cargo) const {
   std::vector<core::Packet> packets;
+  std::vector<std::string> values(out_.ranks.size());
   for (std::size_t at = 0; at < out_.ranks.size(); ++at) {
+    values[at] = networks_.pack(passage(itinerary_.own, partner(out_.ranks[at])));
+    cargo[at].push_back(bytes_in(values[at]));
     const auto notes = notes_.find(out_.ranks[at]);
     cargo[at].push_back(notes == notes_.end() ? Bytes{} : bytes_in(notes->second));
     packets.push_back({out_.ranks[at], std::move(cargo[at])});
@@ -45,10 +56,11 @@ void Exchange::send(core::Worker& worker, core::StepId step,
 }
 
 std::vector<Bytes> Exchange::open(std::span<const core::Packet> packets,
-                                  std::optional<PlannerTree>& planners) {
+                                  std::optional<PlannerTree>& planners) const {
   std::vector<Bytes> forms;
   for (const auto& [rank, parts] : packets) {
-    forms.insert(forms.end(), parts.begin(), parts.end() - 1);
+    forms.insert(forms.end(), parts.begin(), parts.end() - 2);
+    networks_.unpack(passage(partner(rank), itinerary_.own), parts.end()[-2]);
     if (!planners || parts.back().empty()) continue;
     planners->read(rank, decode<std::vector<PlannerTree::Note>>(chars_in(parts.back())));
   }

@@ -1,4 +1,5 @@
-// One leg's swap: the cells that its itinerary moves, and the planners' notes.
+// One leg's swap: the cells and the networks' values that its itinerary moves, and the planners'
+// notes.
 #pragma once
 
 #include "stencil/cargo.hpp"
@@ -8,7 +9,8 @@ namespace polder::stencil {
 
 class Exchange {
  public:
-  Exchange(const Zones& zones, const Itinerary& itinerary, const PlannerTree::Post& post);
+  Exchange(const Zones& zones, const Itinerary& itinerary, const PlannerTree::Post& post,
+           Networks& networks);
 
   // Both are in order of rank.
   std::span<const Manifest> outgoing() const { return out_.manifests; }
@@ -21,9 +23,9 @@ class Exchange {
   void send(core::Worker& worker, core::StepId step,
             std::vector<std::vector<core::Bytes>> cargo) const;
 
-  // Gives the notes to the planners, if there are any, and returns the packed cells.
-  static std::vector<core::Bytes> open(std::span<const core::Packet> packets,
-                                       std::optional<PlannerTree>& planners);
+  // Gives the networks their values, and any planners their notes. Returns the packed cells.
+  std::vector<core::Bytes> open(std::span<const core::Packet> packets,
+                                std::optional<PlannerTree>& planners) const;
 
  private:
   struct Dealings {
@@ -33,6 +35,14 @@ class Exchange {
     Manifest& with(int rank);
   };
 
+  Move partner(int rank) const;  // with no cells, if it only trades notes
+  Passage passage(const Move& from, const Move& to) const {
+    return {zones_.grid(), zones_.steps(), from.box, to.next};
+  }
+
+  Zones zones_;
+  Itinerary itinerary_;
+  Networks& networks_;
   Dealings out_;
   Dealings in_;
   std::vector<Box3> boxes_;

@@ -13,7 +13,8 @@ inline Box3 overlap(const Box3& a, const Box3& b) {
   return common.empty() ? Box3{} : common;
 }
 
-// The smallest box that covers both.
+inline Box3 box_of(const Point3& cell) { return {cell, plus(cell, {1, 1, 1})}; }
+
 // Visits each point, in row-major order.
 template <class Visit>
 void for_each_point(const Box3& box, Visit visit) {

@@ -114,6 +114,7 @@ std::string Inheritance::translate(std::string_view saved, std::span<const core:
   SavedHeader header = take_header(rest, reader);
   header.regrouping = {.is_inherited = true};
   header.has_schedule_of_0_3 = false;
+  header.networks.clear();
   std::string translated = encode_header(header);
   if (!header.plans) return translated;
 

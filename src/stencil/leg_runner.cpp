@@ -61,6 +61,7 @@ void LegRunner::wait_for_review() {
 
 void LegRunner::add_pyramids(std::span<const Leg> legs) {
   for (const Leg& leg : legs) pyramids_.push_back({leg});
+  owner_.networks_.look_ahead(legs.back().end() - pyramids_.front().leg.first);
   prepare_from(pyramids_.size() - legs.size());
 }
 
@@ -83,6 +84,7 @@ void LegRunner::prepare_from(std::size_t pyramid) {
   if (rules.prepare && !cells.empty()) {
     stirred = rules.prepare(cells, pyramids_[pyramid].leg.first, pyramids_.back().leg.end());
   }
+  std::ranges::copy(owner_.networks_.cells_with_nodes(cells), std::back_inserter(stirred));
   for (; pyramid < pyramids_.size(); ++pyramid) {
     Pyramid& later = pyramids_[pyramid];
     later.prepared = cells;
@@ -107,7 +109,8 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   if (is_at_start()) check_reach(done, onsets);
   const Exchange exchange(zones, owner_.itinerary_,
                           has_peers() ? owner_.planners_->write(observe_report(onsets), prospects)
-                                      : PlannerTree::Post{});
+                                      : PlannerTree::Post{},
+                          owner_.networks_);
   if (is_at_start()) owner_.boundary_copy_.clear();  // a save's footprint has ended by now
   // Or what is sent of the other buffer would depend on the past, and differ in a replay.
   for (const Box3& cells : zones.lowest_stair(own.box)) canvas.mirror(cells);
@@ -127,7 +130,7 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   time_.book(effort_.waiting);
   owner_.load_constants();  // or it could read no array, between the halves of the boundary
   time_.book(moving);
-  fill_gaps(zones, exchange, Exchange::open(packets, owner_.planners_));
+  fill_gaps(zones, exchange, exchange.open(packets, owner_.planners_));
 
   // Without the move, or a team that has just moved would look slow and move again.
   lap_.busy = busy_time(effort_) - busy_time(before);

@@ -47,8 +47,6 @@ class Probe {
   std::array<Sketch, 2> sketches_;
 };
 
-Box3 box_of(const Point3& cell) { return {cell, plus(cell, {1, 1, 1})}; }
-
 // A read beyond the reach is so along some axis, and shows in a layer one cell thick across that.
 std::optional<Point3> search_all(const Grid& grid, const Canvas& canvas,
                                  const core::RawSlice& cells, const core::RawRules& rules) {

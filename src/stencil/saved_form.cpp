@@ -50,6 +50,15 @@ std::string name_of_field(std::size_t number, core::FieldKind kind) {
   return fmt::format("stencil field {} of kind {}", number, static_cast<int>(kind));
 }
 
+std::string name_of_network(std::string_view stencil, const core::NetworkSpec& spec) {
+  const auto digest = [](const auto& items) {
+    return static_cast<std::uint32_t>(digest_of(std::as_bytes(std::span(items)))[0]);
+  };
+  return fmt::format("network in {}: {}, of {} nodes ({:08x}) and {} links ({:08x})", stencil,
+                     spec.name, spec.cells.size(), digest(spec.cells), spec.links.size(),
+                     digest(spec.links));
+}
+
 std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file) {
   const std::string course = fmt::format("{}{}.{}.{} of ", kCourse, static_cast<int>(call.opening),
                                          call.reach, call.period);

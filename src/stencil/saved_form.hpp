@@ -30,6 +30,9 @@ std::optional<Plan> plan_in(std::string_view name, std::string_view stencil, con
 std::string name_of_field(std::string_view stencil, std::string_view field, core::FieldKind kind);
 std::string name_of_field(std::size_t number, core::FieldKind kind);
 
+// So is a network, with a digest of its nodes and links.
+std::string name_of_network(std::string_view stencil, const core::NetworkSpec& spec);
+
 // Workers compare their loops' sites, and unequal calls could make equally many supersteps. A job
 // that 0.3.0 or an earlier release began names only the steps.
 std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file);
@@ -49,7 +52,8 @@ struct SavedHeader {
   Regrouping regrouping;
   std::optional<PlannerTree::State> plans;
   bool has_schedule_of_0_3 = false;
-  POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3)
+  std::string networks;  // their values in this worker's box
+  POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3, networks)
 };
 
 // Who opens a save.

@@ -39,6 +39,7 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
     now_.push_back(take_buffer(size));
     next_.push_back(kind == core::FieldKind::kStepped ? take_buffer(size) : now_.back());
   }
+  slice_.purpose = core::RawSlice::Purpose::kStep;
   slice_.now = now_;
   slice_.next = next_;
   copy_cells();

@@ -1,5 +1,5 @@
 // A copy of some cells and of those in their reach, on which a kernel takes one step that leaves
-// the canvas as it is.
+// the canvas as it is. What it sets in a network, the true step sets again.
 #pragma once
 
 #include "stencil/canvas.hpp"

@@ -87,6 +87,15 @@ class Stencil : public core::Stencil,
     return fields_.size() - 1;
   }
 
+  std::size_t add_network(core::NetworkSpec spec) override {
+    if (is_in_use_) worker_.fail("a stencil's networks must be declared before it is first used");
+    refusing([&] { complete(spec, grid_); });
+    worker_.declare_state(name_of_network(name_, spec), {core::Type::kPlain, spec.element_bytes},
+                          std::vector<std::byte>(spec.element_bytes));
+    networks_.push_back(std::move(spec));
+    return networks_.size() - 1;
+  }
+
   core::ArrayId declare_as_array(std::size_t field, core::Element element) override {
     const std::string& name = fields_.at(field).name;
     return arrays_[field] = worker_.declare_field(
@@ -224,8 +233,9 @@ class Stencil : public core::Stencil,
 
   std::vector<Bytes> save() override {
     take_inheritance();
-    const SavedHeader header{holders_, regrouping_, owner_ ? owner_->plans() : std::nullopt,
-                             has_schedule_of_0_3_};
+    SavedHeader header{holders_, regrouping_, owner_ ? owner_->plans() : std::nullopt,
+                       has_schedule_of_0_3_};
+    if (header.plans) header.networks = owner_->pack_networks();
     auto parts = header.plans ? owner_->pack_cells(packer_) : std::vector<Bytes>{};
     saved_header_ = encode_header(header);
     parts.insert(parts.begin(), bytes_in(saved_header_));
@@ -245,7 +255,7 @@ class Stencil : public core::Stencil,
       former_teams_.reset();
       if (holders_ != teams_.pattern()) former_teams_ = teams_.in_pattern(holders_);
     }
-    if (header.plans) owner()->load(std::move(*header.plans), saved);
+    if (header.plans) owner()->load(std::move(*header.plans), saved, bytes_in(header.networks));
   }
 
   std::uint64_t digest_of_sample(std::uint64_t seed) const override {
@@ -339,8 +349,9 @@ class Stencil : public core::Stencil,
   CellOwner* owner_if(bool is_needed) {
     is_in_use_ = true;
     if (!owner_ && is_needed) {
-      owner_ = std::make_unique<CellOwner>(worker_, grid_, holders(), threads(),
-                                           schedule(has_schedule_of_0_3_).stride, fields_);
+      owner_ =
+          std::make_unique<CellOwner>(worker_, grid_, holders(), threads(),
+                                      schedule(has_schedule_of_0_3_).stride, fields_, networks_);
     }
     return owner_.get();
   }
@@ -433,6 +444,7 @@ class Stencil : public core::Stencil,
   std::shared_ptr<Spare> spare_;
   core::StateId history_;
   std::vector<core::FieldSpec> fields_;
+  std::vector<core::NetworkSpec> networks_;
   std::vector<std::byte*> nowhere_;  // by field
   std::optional<Inheritance> inheritance_;
   std::map<std::size_t, core::ArrayId> arrays_;  // by field

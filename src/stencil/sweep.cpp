@@ -122,7 +122,9 @@ void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   thread_local std::vector<Box3> parts;
   onsets_->find_moving(box, step, parts);
   for (const Box3& part : parts) {
-    const core::RawSlice slice = slice_of(part, step);
+    core::RawSlice slice = slice_of(part, step);
+    slice.purpose = core::RawSlice::Purpose::kStep;
+    canvas_.networks().carry_on(slice);
     rules_.kernel(slice);
     useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
     repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);

@@ -68,6 +68,9 @@ class Zones {
 
   Frustum pyramid(const Box3& box) const;
 
+  const Grid& grid() const { return grid_; }
+  Index steps() const { return steps_; }
+
  private:
   Box3 above_stairs(const Box3& box) const;
 

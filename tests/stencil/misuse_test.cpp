@@ -47,6 +47,37 @@ TEST(StencilMisuse, NoneInTwoStencilsWithLikeFields) {
   EXPECT_EQ(failure_of(program), "");
 }
 
+std::string failure_to_link(const std::vector<Point<2>>& cells, const std::vector<Link>& links) {
+  return failure_of([&](Job& job) { Plate(job).network<int>("pipes", cells, links); });
+}
+
+TEST(StencilMisuse, NodeOrLinkThatCannotBe) {
+  EXPECT_EQ(failure_to_link({{0, 0}, {3, 39}}, {{0, 1}, {1, 0, 39}}), "");
+  EXPECT_THAT(failure_to_link({{0, 40}}, {}), HasSubstr("beyond the grid"));
+  EXPECT_THAT(failure_to_link({{0, 0}}, {{0, 1}}), HasSubstr("only 1 nodes"));
+  EXPECT_THAT(failure_to_link({{0, 0}, {3, 39}}, {{0, 1, 38}}), HasSubstr("a delay from 39"));
+}
+
+TEST(StencilMisuse, NetworksThatDifferBetweenWorkers) {
+  const auto program = [](Job& job) {
+    Plate plate(job);
+    plate.network<int>("pipes", {{0, job.rank()}});
+    plate.advance(3, plate.rules());
+  };
+  EXPECT_THAT(failure_of(program), HasSubstr("declar"));
+}
+
+TEST(StencilMisuse, HearingALinkThatLeadsElsewhere) {
+  const auto program = [](Job& job) {
+    Plate plate(job);
+    const auto pipes = plate.network<int>("pipes", {{0, 0}, {0, 1}}, {{0, 1}});
+    plate.advance(3, [&](const Slice<2>& slice) {
+      slice.set(pipes, [](const Node<int, 2>& node) { return node.heard(0); });
+    });
+  };
+  EXPECT_THAT(failure_of(program), HasSubstr("no link 0 that leads to node 0"));
+}
+
 TEST(StencilMisuse, ExtentOutOfRange) {
   for (const Index rows : {0, -3, (1 << 20) + 1}) {
     EXPECT_THAT(failure_to_declare({rows, 4}, 1),

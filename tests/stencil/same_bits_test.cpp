@@ -34,6 +34,8 @@ struct Blots {
   bool runs_on = true;            // into the next superstep
   bool reaches_by_rules = false;  // while the stencil declares 1
   bool is_ended_by_review = false;
+  std::vector<Point3> nodes;
+  std::vector<Link> links;
 
   Word ground(const Point3& point) const {
     return grid.contains(point) ? hash_of(point, 1) | 1 : 7;
@@ -48,6 +50,23 @@ struct Blots {
     });
     for (auto [stir, end] = stirs.equal_range(step); stir != end; ++stir) sum += stir->second == at;
     return sum ^ (sum >> 15);
+  }
+
+  static Word initial_in_transit(std::size_t link, Index age) { return hash_of({0, 0, age}, link); }
+
+  // A node follows from its cell, the nodes in reach and all that it hears, and changes the cell.
+  Word next_of_node(std::size_t node, Word& cell, auto old_value, auto heard) const {
+    Word value = 0;
+    for (std::size_t other = 0; other < nodes.size(); ++other) {
+      if (grown(stencil::box_of(nodes[node]), reach, reach).contains(nodes[other]))
+        value = value * 29 + old_value(other);
+    }
+    for (std::size_t link = 0; link < links.size(); ++link) {
+      if (links[link].to == node) value = value * 31 + heard(link);
+    }
+    value = value * 33 + cell;
+    cell ^= value >> 3;
+    return value;
   }
 };
 
@@ -64,17 +83,34 @@ Outcome undivided(const Blots& blots) {
   const auto value = [&](const Point3& point) {
     return blots.grid.contains(point) ? now[ordinal_in(blots.grid, point)] : 0;
   };
+  std::vector<Word> nodes(blots.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::vector<std::vector<Word>> past;  // the nodes, by step
   Outcome outcome;
   for (Index step = 0; step < std::reduce(blots.advances.begin(), blots.advances.end()); ++step) {
     std::vector<Word> next;
+    const std::vector<Word> old_nodes = nodes;
     for_each_point(blots.grid, [&](const Point3& at) {
-      const Word word =
+      Word word =
           blots.next(at, step, value, [&](const Point3& point) { return blots.ground(point); });
+      for (std::size_t node = 0; node < nodes.size(); ++node) {
+        if (blots.nodes[node] != at) continue;
+        nodes[node] = blots.next_of_node(
+            node, word, [&](std::size_t other) { return old_nodes[other]; },
+            [&](std::size_t link) {
+              const Index sent = step - blots.links[link].delay;
+              return sent < 0 ? Blots::initial_in_transit(link, -1 - sent)
+                              : past[sent][blots.links[link].from];
+            });
+      }
       totals[next.size()] += word;
       next.push_back(word);
       if (Blots::is_watched(step)) outcome.watched += hash_of(at, word + step);
     });
     now = std::move(next);
+    past.push_back(nodes);
+    if (Blots::is_watched(step))
+      outcome.watched = std::accumulate(nodes.begin(), nodes.end(), outcome.watched);
   }
   for_each_point(blots.grid, [&](const Point3& at) {
     outcome.cells += hash_of(at, value(at)) + hash_of(at, totals[ordinal_in(blots.grid, at)] + 1);
@@ -99,7 +135,11 @@ class Divided {
             blots.ground({-1, -1, -1}))),
         watched_here_(job.state<std::uint64_t>("watched here")),
         watched_(job.state<std::uint64_t>("watched")),
-        cells_(job.state<std::uint64_t>("cells")) {}
+        cells_(job.state<std::uint64_t>("cells")) {
+    std::vector<Point<N>> cells;
+    for (const Point3& cell : blots.nodes) cells.push_back(core::narrow<N>(Box3{cell, cell}).begin);
+    network_ = stencil_.template network<Word>("network", cells, blots.links);
+  }
 
   // Returns the boxes that this worker has held between advances.
   std::set<std::string> run() {
@@ -107,6 +147,10 @@ class Divided {
       const Slice<N> own = stencil_.own(step);
       each(own.box(),
            [&](const Point3& point) { at(own.write(values_), point) = blots_.initial(point); });
+      own.set(network_, [](const Node<Word, N>& node) { return node.number(); });
+      own.for_each_in_transit(network_, [](std::size_t link, Index age, Word& value) {
+        value = Blots::initial_in_transit(link, age);
+      });
     }
     std::set<std::string> boxes;
     Index first = 0;
@@ -169,6 +213,12 @@ class Divided {
     each(slice.box(), [&](const Point3& point) {
       at(slice.write(values_), point) = blots_.next(point, first + slice.step(), value, ground);
     });
+    slice.set(network_, [&](const Node<Word, N>& node) {
+      return blots_.next_of_node(
+          node.number(), at(slice.write(values_), core::widen(node.cell())),
+          [&](std::size_t other) { return slice.read(network_, other); },
+          [&](std::size_t link) { return node.heard(link); });
+    });
     each(slice.owned(), [&](const Point3& point) {
       at(slice.update(totals_), point) += at(slice.write(values_), point);
     });
@@ -203,6 +253,8 @@ class Divided {
               each(slice.box(), [&](const Point3& point) {
                 sum += hash_of(point, at(slice.read(values_), point) + first + slice.step());
               });
+              slice.for_each_node(network_,
+                                  [&](const Node<Word, N>& node) { sum += node.value(); });
               const std::scoped_lock lock(mutex_);
               unsettled_[slice.step()] += sum;
             },
@@ -231,6 +283,7 @@ class Divided {
   Field<Word> values_;
   Record<std::uint64_t> totals_;
   Constant<Word> ground_;
+  Network<Word> network_;
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;
   State<std::uint64_t> cells_;
@@ -238,6 +291,12 @@ class Divided {
   std::map<Index, std::uint64_t> unsettled_;
   std::mutex mutex_;
 };
+
+constexpr int kFirstSeedWithLinks = 1000;
+
+auto seeds_with_links(int count) {
+  return ::testing::Range(kFirstSeedWithLinks, kFirstSeedWithLinks + count);
+}
 
 class SameBits : public ::testing::TestWithParam<int> {
  protected:
@@ -262,7 +321,26 @@ class SameBits : public ::testing::TestWithParam<int> {
     blots.runs_on = GetParam() % 3 > 0;
     blots.reaches_by_rules = GetParam() % 2 > 0;
     blots.is_ended_by_review = GetParam() % 5 > 2;
+    if (GetParam() >= kFirstSeedWithLinks) draw_network(blots);
     return blots;
+  }
+
+  // Most links are short, and as quick as they can be.
+  void draw_network(Blots& blots) {
+    Point3 cell;
+    for (std::size_t node = 0; node < 24; ++node) {
+      const Index away = std::array<Index, 3>{1000, 20, 1}.at(node % 3);
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        cell[axis] = draw(std::max<Index>(cell[axis] - away, 0),
+                          std::min(cell[axis] + away, blots.grid.end[axis] - 1));
+      }
+      blots.nodes.push_back(cell);
+      if (node == 0) continue;
+      const Index least =
+          least_delay(blots.nodes[node - 1], cell, blots.reaches_by_rules ? 1 : blots.reach[2]);
+      blots.links.push_back({node - 1, node, least});
+      blots.links.push_back({node, node - 1, least + draw(0, 1) * draw(0, 15)});
+    }
   }
 
   // From legs of one step in a superstep each, to legs that are deeper than a box.
@@ -309,6 +387,7 @@ TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(WithLinks, SameBits, seeds_with_links(20));
 
 class ManyLegs : public SameBits {};
 
@@ -331,6 +410,7 @@ TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyLegs, ::testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(WithLinks, ManyLegs, seeds_with_links(4));
 
 // Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
 // over 10 steps, which would take a second.
@@ -390,6 +470,7 @@ TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(WithLinks, OtherSeats, seeds_with_links(5));
 
 TEST(Cuts, FollowTheCellsThatMove) {
   const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};

@@ -108,7 +108,8 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
     std::fill_n(report.activity.begin(), random() % 65, box.begin[1] < kSide / 3 ? 255 : 3);
     return report;
   };
-  for (const Teams& teams : {fleet(1, 2), fleet(11, 3), fleet(3), fleet(19, 29)}) {
+  for (const Teams& teams :
+       {fleet(1, 2), fleet(11, 3), fleet(3), fleet(19, 29), fleet(15), fleet(64)}) {
     Planners planners(teams);
     for (int leg = 0; leg < 14; ++leg) {
       planners.take_legs(1, {leg % 3 == 0 ? Motion::kJump : Motion::kCreep, kStride}, wild);
@@ -213,6 +214,21 @@ TEST(Schedule, ExchangesAsRarelyAsTheProgramAsks) {
     EXPECT_EQ(course.legs_of(number)[0].first, 500 * number);
     EXPECT_EQ(course.legs_of(number)[0].steps, 500);
   }
+  const Course planned = plan_schedule(kGrid, fleet(3), {}).course({5000});
+  std::size_t legs = 0;
+  for (Index number = 0; number < planned.supersteps; ++number)
+    legs += planned.legs_of(number).size();
+  EXPECT_GT(legs, 20);
+}
+
+TEST(Schedule, OpensALongAdvanceWithShortLegs) {
+  const Course course = plan_schedule(kGrid, fleet(3), {.exchange_every = 500})
+                            .course({9001, Opening::kByWorkAndSpeed});
+  for (const Index superstep : {0, 1}) {
+    EXPECT_EQ(course.legs_of(superstep).size(), PlannerTree::legs_to_fit(fleet(3).count()));
+  }
+  for (const Leg& leg : course.legs_of(0)) EXPECT_EQ(leg.steps, 0);
+  for (const Leg& leg : course.legs_of(1)) EXPECT_LE(leg.steps, 125);
 }
 
 TEST(Schedule, TakesEveryStepOnceInLegsWithinTheStride) {

@@ -18,6 +18,7 @@ typedef struct {
   double cell_time_ns;  // 0 is the default, here and in the next
   int64_t exchange_every;
   polder_access access;
+  int periodic[3];
 } polder_stencil_spec;
 
 typedef struct {
@@ -62,6 +63,39 @@ const void* polder_read_at(const polder_slice* slice, polder_field field,
                            const int64_t* point) POLDER_NOEXCEPT;
 void* polder_write_at(const polder_slice* slice, polder_field field,
                       const int64_t* point) POLDER_NOEXCEPT;
+
+typedef struct {
+  size_t number;
+  size_t element_size;
+} polder_network;
+
+typedef struct {
+  size_t from;
+  size_t to;
+  int64_t delay;
+} polder_link;
+
+// Good until its visit returns.
+typedef struct {
+  const polder_slice* slice;
+  polder_network network;
+  size_t number;
+  int64_t cell[3];
+  int is_owned;
+} polder_node;
+
+typedef void (*polder_node_visit)(const polder_node* node, void* context);
+
+// `cells` has the nodes' points, end to end.
+polder_network polder_declare_network(polder_stencil* stencil, const char* name,
+                                      polder_element element, const int64_t* cells,
+                                      size_t node_count, const polder_link* links,
+                                      size_t link_count) POLDER_NOEXCEPT;
+void polder_for_each_node(const polder_slice* slice, polder_network network,
+                          polder_node_visit visit, void* context) POLDER_NOEXCEPT;
+void polder_node_value(const polder_node* node, void* value) POLDER_NOEXCEPT;
+void polder_node_heard(const polder_node* node, size_t link, void* value) POLDER_NOEXCEPT;
+void polder_set_node(const polder_node* node, const void* value) POLDER_NOEXCEPT;
 
 #ifdef __cplusplus
 }

@@ -11,7 +11,7 @@
 
 namespace polder {
 
-// None of these changes a result.
+// Only `periodic` changes a result.
 struct StencilOptions {
   // About how long the kernel takes for one cell on one core. The plan tells by it how many steps
   // between exchanges will outlast a late message.
@@ -27,6 +27,10 @@ struct StencilOptions {
   // The fields of an open stencil are global arrays. For that, each advance begins and ends with a
   // boundary at which all workers wait, and so do the job's other boundaries. kClosed saves those.
   Access access = Access::kOpen;
+
+  // One value for all dimensions, or one for each. Beyond the grid, a kernel then reads the cells
+  // at its other end.
+  std::vector<bool> periodic{};
 };
 
 // How far an advance had come.

@@ -32,7 +32,9 @@ class Node {
   std::size_t number() const { return id_.number; }
   Point<N> cell() const {
     const Point<3> point = slice_.networks->cell_of(id_);
-    return core::narrow<N>(Box<3>{point, point}).begin;
+    Point<N> narrow;
+    std::copy(point.at.end() - N, point.at.end(), narrow.at.begin());
+    return narrow;
   }
   // As Slice::owned().
   bool is_owned() const { return slice_.owned.contains(slice_.networks->cell_of(id_)); }

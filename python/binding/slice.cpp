@@ -33,9 +33,41 @@ py::array Slice::update(std::size_t field) {
   return view(field, raw_.now, raw_.owned, true);
 }
 
+std::vector<std::pair<std::size_t, Indices>> Slice::nodes(std::size_t network) const {
+  refuse_if_expired();
+  if (raw_.networks == nullptr) return {};
+  std::vector<std::pair<std::size_t, Indices>> found;
+  for (const std::size_t number : raw_.networks->nodes_in(network, raw_.box)) {
+    const Point<3> cell = raw_.networks->cell_of({network, number});
+    found.emplace_back(number, Indices(cell.at.end() - form_.dimensions, cell.at.end()));
+  }
+  return found;
+}
+
+py::array Slice::value(std::size_t network, std::size_t node) const {
+  refuse_if_expired();
+  return {form_.networks.at(network), Indices{},
+          raw_.networks->value_of(raw_, {network, node}).data()};
+}
+
+py::array Slice::heard(std::size_t network, std::size_t node, std::size_t link) const {
+  refuse_if_expired();
+  return {form_.networks.at(network), Indices{},
+          raw_.networks->heard(raw_, {network, node}, link).data()};
+}
+
+void Slice::set(std::size_t network, std::size_t node, const py::array& value) const {
+  refuse_if_expired();
+  raw_.networks->set(raw_, {network, node}, bytes_of(value));
+}
+
+void Slice::refuse_if_expired() const {
+  if (has_expired_) throw UsageError("a stencil's slice was used after its callback or superstep");
+}
+
 py::array Slice::view(std::size_t field, std::span<std::byte* const> buffers, const Box<3>& box,
                       bool writable) {
-  if (has_expired_) throw UsageError("a stencil's slice was used after its callback or superstep");
+  refuse_if_expired();
   const py::dtype& dtype = form_.fields.at(field).dtype;
   const core::Addressing& at = raw_.addressing;
   const std::array<Index, 3> all_strides{at.plane_stride, at.row_stride, 1};

@@ -16,6 +16,7 @@ struct StencilForm {
   std::size_t dimensions = 0;
   Index reach = 0;
   std::vector<Field> fields;
+  std::vector<py::dtype> networks;
 };
 
 class Slice {
@@ -34,12 +35,19 @@ class Slice {
   py::array write(std::size_t field);
   py::array update(std::size_t field);
 
+  // Each one's number and cell.
+  std::vector<std::pair<std::size_t, std::vector<Index>>> nodes(std::size_t network) const;
+  py::array value(std::size_t network, std::size_t node) const;
+  py::array heard(std::size_t network, std::size_t node, std::size_t link) const;
+  void set(std::size_t network, std::size_t node, const py::array& value) const;
+
   bool has_written_all_fields() const;
 
   // Returns false if a part of one of its views lives on.
   bool expire();
 
  private:
+  void refuse_if_expired() const;
   py::array view(std::size_t field, std::span<std::byte* const> buffers, const Box<3>& box,
                  bool writable);
 

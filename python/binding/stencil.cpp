@@ -25,10 +25,12 @@ void keep_freed_memory() {
 class Stencil {
  public:
   Stencil(Worker& worker, std::string_view name, const Indices& extents, Index reach,
-          double cell_time_ns, std::optional<Index> exchange_every, bool threads, int access)
+          double cell_time_ns, std::optional<Index> exchange_every, bool threads, int access,
+          std::vector<bool> periodic)
       : worker_(worker), form_{extents.size(), reach} {
     const StencilOptions options{std::chrono::duration<double, std::nano>(cell_time_ns),
-                                 exchange_every, threads, static_cast<Access>(access)};
+                                 exchange_every, threads, static_cast<Access>(access),
+                                 std::move(periodic)};
     const bool is_a_box = !extents.empty() && extents.size() <= 3;  // or the core refuses it
     const Box<3> grid = is_a_box ? widen({Indices(extents.size()), extents}) : Box<3>{};
     core_ = core::Stencil::declare(worker.core(), name, extents.size(), grid, reach, options);
@@ -42,6 +44,21 @@ class Stencil {
     if (load) spec.load = with_slice(loaders_.emplace_back(*load), Use::kLoad);
     const std::size_t id = core_->add_field(std::move(spec));
     form_.fields.push_back({static_cast<core::FieldKind>(kind), outside.dtype()});
+    return id;
+  }
+
+  std::size_t add_network(std::string name, const py::dtype& dtype,
+                          const std::vector<Indices>& cells,
+                          const std::vector<std::tuple<std::size_t, std::size_t, Index>>& links) {
+    core::NetworkSpec spec{std::move(name), static_cast<std::size_t>(dtype.itemsize())};
+    for (const Indices& cell : cells) {
+      if (cell.size() != form_.dimensions)
+        throw py::value_error("a node's cell needs an index for each dimension");
+      spec.cells.push_back(widen({cell, cell}).begin);
+    }
+    for (const auto& [from, to, delay] : links) spec.links.push_back({from, to, delay});
+    const std::size_t id = core_->add_network(std::move(spec));
+    form_.networks.push_back(dtype);
     return id;
   }
 
@@ -139,12 +156,17 @@ void bind_stencil(py::module_& module) {
       .def("step", &Slice::step)
       .def("read", &Slice::read)
       .def("write", &Slice::write)
-      .def("update", &Slice::update);
+      .def("update", &Slice::update)
+      .def("nodes", &Slice::nodes)
+      .def("value", &Slice::value)
+      .def("heard", &Slice::heard)
+      .def("set", &Slice::set);
   py::class_<Stencil, std::unique_ptr<Stencil, py::nodelete>>(module, "Stencil")
       .def(py::init<Worker&, std::string_view, const Indices&, Index, double, std::optional<Index>,
-                    bool, int>(),
+                    bool, int, std::vector<bool>>(),
            py::keep_alive<1, 2>())
       .def("add_field", &Stencil::add_field)
+      .def("add_network", &Stencil::add_network)
       .def("declare_as_array", &Stencil::declare_as_array)
       .def("own", &Stencil::own)
       .def("advance", &Stencil::advance)

@@ -8,7 +8,7 @@ from polder._core import Error
 from polder.handles import Access, Array, Box, Layout, List, Mailbox, Part, State
 from polder.job import Job
 from polder.scope import Group, Loop, Scope, Step
-from polder.stencil import Constant, Field, Record, Slice, Stencil
+from polder.stencil import Constant, Field, Network, Node, Record, Slice, Stencil
 
 __all__ = [
     "Access",
@@ -24,6 +24,8 @@ __all__ = [
     "Loop",
     "Mailbox",
     "Part",
+    "Network",
+    "Node",
     "Record",
     "Scope",
     "Slice",

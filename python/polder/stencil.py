@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from polder import _core
 from polder.handles import Access, Box, Corners, Element, HeldArray, corners_of, plain_dtype
 from polder.values import T, convert
-from polder.job import Job
+from polder.job import Job, Periodic
 from polder.scope import Step, _require
 
 # As in polder/stencil_core.hpp.
@@ -40,6 +40,45 @@ class Constant(_Cells, Generic[T]):
 @dataclass(frozen=True)
 class Record(_Cells, HeldArray[T]):
     """What the kernel notes about a cell. It starts as zeros, and no field may depend on it."""
+
+
+@dataclass(frozen=True)
+class Network(_Cells, Generic[T]):
+    """Nodes that each sit on one cell, and take a new value at every step."""
+
+    dtype: np.dtype[T]
+
+
+@dataclass(frozen=True)
+class Node(Generic[T]):
+    """One node of a network. It ends with its slice."""
+
+    _slice: Slice
+    _network: Network[T]
+    number: int
+    cell: tuple[int, ...]
+
+    @property
+    def cell_in_box(self) -> tuple[int, ...]:
+        """The same cell, as an index into a view of the slice's box."""
+        return tuple(index - part.start for index, part in zip(self.cell, self._slice.box))
+
+    @property
+    def is_owned(self) -> bool:
+        return all(part.start <= at < part.stop for at, part in zip(self.cell, self._slice.owned))
+
+    @property
+    def value(self) -> Any:
+        """In a kernel, as the step before left it."""
+        return self._slice._raw.value(self._network.number, self.number)[()]
+
+    def heard(self, link: int) -> Any:
+        """In a kernel, what the other end of that link set, as many steps ago as its delay."""
+        return self._slice._raw.heard(self._network.number, self.number, link)[()]
+
+    def set(self, value: ArrayLike) -> None:
+        one = convert(value, self._network.dtype).reshape(())
+        self._slice._raw.set(self._network.number, self.number, one)
 
 
 class Slice:
@@ -85,6 +124,11 @@ class Slice:
         """The owned cells, to change in place."""
         return self._raw.update(self._id_of(record, Record))
 
+    def nodes(self, network: Network[T]) -> list[Node[T]]:
+        """Those in the box."""
+        found = self._raw.nodes(self._id_of(network, Network))
+        return [Node(self, network, number, tuple(cell)) for number, cell in found]
+
     def _id_of(self, cells: _Cells, kind: Union[type, tuple[type, ...]]) -> int:
         _require(cells, kind)
         if cells.stencil is not self._stencil:
@@ -111,6 +155,7 @@ class Stencil:
         # Turn them on for a kernel that runs without it. See journal/stencil-in-python.md.
         threads: bool = False,
         access: Access = Access.OPEN,
+        periodic: Periodic = False,
     ):
         self.name = name
         self.bounds: Box = tuple(slice(0, extent) for extent in extents)
@@ -125,6 +170,7 @@ class Stencil:
             exchange_every,
             threads,
             Access(access),
+            np.atleast_1d(periodic).tolist(),
         )
 
     def field(self, dtype: Element[T], name: str = "") -> Field[T]:
@@ -156,6 +202,17 @@ class Stencil:
         beyond = np.zeros((), plain) if outside is None else convert(outside, plain).reshape(())
         number = self._core.add_field(_CONSTANT, beyond, fill, "")
         return Constant(self, number, plain)
+
+    def network(
+        self,
+        dtype: Element[T],
+        name: str,
+        cells: Sequence[Sequence[int]],
+        links: Sequence[tuple[int, int, int]] = (),
+    ) -> Network[T]:
+        """A node on each of the cells. A link is two nodes' numbers, from and to, and a delay."""
+        plain = plain_dtype(dtype)
+        return Network(self, self._core.add_network(name, plain, cells, links), plain)
 
     def own(self, step: Step) -> Slice:
         """The cells that this worker holds now, to set or to read in place. They may be none."""

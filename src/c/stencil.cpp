@@ -4,6 +4,7 @@
 
 #include "c/binding.hpp"
 #include "model/boxes.hpp"
+#include "polder/error.hpp"
 #include "polder/stencil_core.hpp"
 
 namespace core = polder::core;
@@ -46,6 +47,13 @@ polder_field declare(core::Stencil& stencil, core::FieldKind kind, const char* n
           element.size};
 }
 
+void with_node(const polder_node* node, auto work) try {
+  const core::RawSlice& raw = raw_of(node->slice);
+  work(raw, core::NodeId{node->network.number, node->number});
+} catch (const polder::UsageError& error) {
+  polder_fail(error.what());
+}
+
 }  // namespace
 
 polder_stencil* polder_declare_stencil(const polder_stencil_spec* spec) noexcept {
@@ -55,6 +63,7 @@ polder_stencil* polder_declare_stencil(const polder_stencil_spec* spec) noexcept
   polder::StencilOptions options{.access = static_cast<polder::Access>(spec->access)};
   if (spec->cell_time_ns != 0) options.cell_time = decltype(options.cell_time)(spec->cell_time_ns);
   if (spec->exchange_every != 0) options.exchange_every = spec->exchange_every;
+  options.periodic.assign(spec->periodic, spec->periodic + spec->dimensions);
   const polder::Box3 grid =
       core::widen(spec->dimensions, polder::Point3{}.at.data(), spec->extents);
   return &stencils().emplace_back(
@@ -123,4 +132,47 @@ const void* polder_read_at(const polder_slice* slice, polder_field field,
 void* polder_write_at(const polder_slice* slice, polder_field field,
                       const int64_t* point) noexcept {
   return raw_of(slice).to_change(field.number) + offset_of(slice, field, point);
+}
+
+polder_network polder_declare_network(polder_stencil* stencil, const char* name,
+                                      polder_element element, const int64_t* cells,
+                                      size_t node_count, const polder_link* links,
+                                      size_t link_count) noexcept {
+  core::NetworkSpec spec{name != nullptr ? name : "", element_of(element).size};
+  for (std::size_t node = 0; node < node_count; ++node, cells += stencil->dimensions) {
+    spec.cells.push_back(core::widen(stencil->dimensions, cells, cells).begin);
+  }
+  for (const auto& [from, to, delay] : std::span(links, link_count))
+    spec.links.push_back({from, to, delay});
+  return {stencil->stencil->add_network(std::move(spec)), element_of(element).size};
+}
+
+void polder_for_each_node(const polder_slice* slice, polder_network network,
+                          polder_node_visit visit, void* context) noexcept {
+  const core::RawSlice& raw = raw_of(slice);
+  if (raw.networks == nullptr) return;
+  for (const std::size_t number : raw.networks->nodes_in(network.number, raw.box)) {
+    const polder::Point3 cell = raw.networks->cell_of({network.number, number});
+    polder_node node{slice, network, number, {}, raw.owned.contains(cell)};
+    std::copy(cell.at.end() - slice->dimensions, cell.at.end(), node.cell);
+    visit(&node, context);
+  }
+}
+
+void polder_node_value(const polder_node* node, void* value) noexcept {
+  with_node(node, [&](const core::RawSlice& raw, core::NodeId id) {
+    core::copy_bytes(raw.networks->value_of(raw, id), static_cast<std::byte*>(value));
+  });
+}
+
+void polder_node_heard(const polder_node* node, size_t link, void* value) noexcept {
+  with_node(node, [&](const core::RawSlice& raw, core::NodeId id) {
+    core::copy_bytes(raw.networks->heard(raw, id, link), static_cast<std::byte*>(value));
+  });
+}
+
+void polder_set_node(const polder_node* node, const void* value) noexcept {
+  with_node(node, [&](const core::RawSlice& raw, core::NodeId id) {
+    raw.networks->set(raw, id, {static_cast<const std::byte*>(value), node->network.element_size});
+  });
 }

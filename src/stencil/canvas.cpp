@@ -3,6 +3,8 @@
 #include <cstring>
 #include <utility>
 
+#include "stencil/periodic.hpp"
+
 namespace polder::stencil {
 namespace {
 
@@ -65,7 +67,8 @@ void Canvas::hold(const Box3& cells) {
   if (!stays) reframe(snug, kept);
   cells_ = cells;
   networks_.hold(cells);
-  for (const Box3& box : difference({&window, 1}, {&grid_.bounds, 1})) set_outside(box);
+  const Box3 inside = overlap(window, grid_.limits());
+  for (const Box3& box : difference({&window, 1}, {&inside, 1})) set_outside(box);
   for (Box3& box : unloaded_) box = overlap(box, kept);
   std::erase(unloaded_, Box3{});
   std::ranges::copy(difference({&cells, 1}, {&kept, 1}), std::back_inserter(unloaded_));
@@ -137,7 +140,8 @@ void Canvas::load_constants() {
     for (std::size_t field = 0; field < fields_.size(); ++field) {
       if (!fields_[field].load) continue;
       const std::span buffer(&buffers_[0][field], 1);
-      fields_[field].load({box, box, 0, frame_->addressing, buffer, buffer});
+      for_each_original(grid_, {box, box, 0, frame_->addressing, buffer, buffer},
+                        fields_[field].load);
     }
   }
 }

@@ -13,7 +13,7 @@ namespace polder::stencil {
 
 // In a leg of so many steps, from the team that begins with `box` to the one that ends with `next`.
 struct Passage {
-  const Grid& grid;  // with the reach of the rules
+  Grid grid;  // with the reach of the rules
   Index steps = 0;
   Box3 box;
   Box3 next;

@@ -1,68 +1,82 @@
-// A packet's last two parts have the networks' values and the notes. Either may be empty.
+// A packet has a part for the notes, one for the networks' values of each passage, and then the
+// cells of each.
 #include "stencil/exchange.hpp"
+
+#include <ranges>
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 
 namespace polder::stencil {
 
-Manifest& Exchange::Dealings::with(int rank) {
-  const auto at = std::ranges::lower_bound(ranks, rank) - ranks.begin();
-  if (at == std::ssize(ranks) || ranks[at] != rank) {
-    ranks.insert(ranks.begin() + at, rank);
-    manifests.emplace(manifests.begin() + at);
+Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, Networks& networks)
+    : networks_(networks), boxes_{itinerary.own.box}, to_itself_{itinerary.own.rank, {Bytes{}}} {
+  const Grid& grid = zones.grid();
+  const Index steps = zones.steps();
+  const Move& own = itinerary.own;
+  std::vector<Move> moves = itinerary.partners;
+  moves.insert(std::ranges::lower_bound(moves, own.rank, {}, &Move::rank), own);
+  for (const Move& other : moves) {
+    const auto shifts_of_sender = [&](const Move& from, const Move& to) {
+      std::vector<Point3> shifts = grid.shifts_onto(from.box, grid.origin_of(to.next, steps));
+      if (from.rank == to.rank) std::erase(shifts, Point3{});
+      return shifts;
+    };
+    for (const Point3& shift : shifts_of_sender(own, other)) {
+      out_.add(other.rank, {grid, steps, own.box, shifted(other.next, minus({}, shift))});
+    }
+    for (const Point3& shift : shifts_of_sender(other, own)) {
+      in_.add(other.rank, {grid, steps, boxes_.emplace_back(shifted(other.box, shift)), own.next});
+    }
   }
-  return manifests[at];
 }
 
-Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, const PlannerTree::Post& post,
-                   Networks& networks)
-    : zones_(zones), itinerary_(itinerary), networks_(networks), boxes_{itinerary.own.box} {
-  for (const Move& partner : itinerary.partners) {
-    if (Manifest going = zones.manifest(itinerary.own.box, partner.next); !going.empty()) {
-      out_.with(partner.rank) = std::move(going);
-    }
-    if (Manifest coming = zones.manifest(partner.box, itinerary.own.next); !coming.empty()) {
-      in_.with(partner.rank) = std::move(coming);
-      boxes_.push_back(partner.box);
-    }
-    if (networks.any_in(passage(itinerary.own, partner))) out_.with(partner.rank);
-    if (networks.any_in(passage(partner, itinerary.own))) in_.with(partner.rank);
-  }
-  for (const auto& [rank, notes] : post.notes) {
-    out_.with(rank);
-    notes_[rank] = encode(notes).header;
-  }
-  for (const int rank : post.sources) in_.with(rank);
-}
-
-Move Exchange::partner(int rank) const {
-  const auto found = std::ranges::find(itinerary_.partners, rank, &Move::rank);
-  return found == itinerary_.partners.end() ? Move{rank} : *found;
+void Exchange::Dealings::add(int rank, const Passage& passage) {
+  ranks.push_back(rank);
+  manifests.push_back(Zones(passage.grid, passage.steps).manifest(passage.box, passage.next));
+  passages.push_back(passage);
 }
 
 void Exchange::send(core::Worker& worker, core::StepId step,
-                    std::vector<std::vector<Bytes>> cargo) const {
-  std::vector<core::Packet> packets;
-  std::vector<std::string> values(out_.ranks.size());
-  for (std::size_t at = 0; at < out_.ranks.size(); ++at) {
-    values[at] = networks_.pack(passage(itinerary_.own, partner(out_.ranks[at])));
-    cargo[at].push_back(bytes_in(values[at]));
-    const auto notes = notes_.find(out_.ranks[at]);
-    cargo[at].push_back(notes == notes_.end() ? Bytes{} : bytes_in(notes->second));
-    packets.push_back({out_.ranks[at], std::move(cargo[at])});
+                    std::span<const std::vector<Bytes>> cargo, const PlannerTree::Post& post) {
+  std::map<int, std::vector<Bytes>> parts;  // by rank
+  for (const int rank : out_.ranks) parts[rank] = {Bytes{}};
+  std::map<int, std::string> notes;
+  for (const auto& [rank, to_rank] : post.notes) {
+    parts[rank] = {bytes_in(notes[rank] = encode(to_rank).header)};
   }
-  worker.begin_swap(step, packets, in_.ranks);
+  for (const Passage& passage : out_.passages) values_.push_back(networks_.pack(passage));
+  for (std::size_t at = 0; at < cargo.size(); ++at) {
+    parts[out_.ranks[at]].push_back(bytes_in(values_[at]));
+  }
+  for (std::size_t at = 0; at < cargo.size(); ++at) {
+    std::ranges::copy(cargo[at], std::back_inserter(parts[out_.ranks[at]]));
+  }
+
+  std::vector<core::Packet> packets;
+  for (auto& [rank, to_rank] : parts) {
+    (rank == to_itself_.rank ? to_itself_ : packets.emplace_back()) = {rank, std::move(to_rank)};
+  }
+  std::set<int> sources = post.sources;
+  sources.insert(in_.ranks.begin(), in_.ranks.end());
+  sources.erase(to_itself_.rank);
+  worker.begin_swap(step, packets, std::vector(sources.begin(), sources.end()));
 }
 
-std::vector<Bytes> Exchange::open(std::span<const core::Packet> packets,
+std::vector<Bytes> Exchange::open(std::vector<core::Packet> packets,
                                   std::optional<PlannerTree>& planners) const {
+  packets.insert(std::ranges::lower_bound(packets, to_itself_.rank, {}, &core::Packet::rank),
+                 to_itself_);
   std::vector<Bytes> forms;
+  std::size_t at = 0;
   for (const auto& [rank, parts] : packets) {
-    forms.insert(forms.end(), parts.begin(), parts.end() - 2);
-    networks_.unpack(passage(partner(rank), itinerary_.own), parts.end()[-2]);
-    if (!planners || parts.back().empty()) continue;
-    planners->read(rank, decode<std::vector<PlannerTree::Note>>(chars_in(parts.back())));
+    auto part = parts.begin();
+    if (const Bytes notes = *part++; planners && !notes.empty()) {
+      planners->read(rank, decode<std::vector<PlannerTree::Note>>(chars_in(notes)));
+    }
+    while (at < in_.ranks.size() && in_.ranks[at] == rank)
+      networks_.unpack(in_.passages[at++], *part++);
+    forms.insert(forms.end(), part, parts.end());
   }
   return forms;
 }

@@ -30,9 +30,12 @@ inline Itinerary itinerary_among(const Grid& grid, Index stride, const Move& own
   Itinerary itinerary{own};
   const Box3 reached = grid.around(own.box, std::max(stride, kMostReachOfRules));
   const Box3 needed = grid.around(own.next, std::max(stride, kMostReachOfRules));
+  const auto meets = [&](const Box3& box, const Box3& target) {
+    return !(grid.is_periodic() ? grid.shifts_onto(box, target).empty()
+                                : intersection(box, target).empty());
+  };
   std::ranges::copy_if(others, std::back_inserter(itinerary.partners), [&](const Move& other) {
-    return other.rank != own.rank &&
-           !(overlap(other.box, needed).empty() && overlap(other.next, reached).empty());
+    return other.rank != own.rank && (meets(other.box, needed) || meets(other.next, reached));
   });
   std::ranges::sort(itinerary.partners, {}, &Move::rank);
   return itinerary;

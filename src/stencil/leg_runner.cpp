@@ -107,10 +107,9 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   const Onsets onsets = widen(0, own.box, rim_and_core);
   const Onsets settling = owner_.rest_map_.settling(pyramids_.front().findings);
   if (is_at_start()) check_reach(done, onsets);
-  const Exchange exchange(zones, owner_.itinerary_,
-                          has_peers() ? owner_.planners_->write(observe_report(onsets), prospects)
-                                      : PlannerTree::Post{},
-                          owner_.networks_);
+  Exchange exchange(zones, owner_.itinerary_, owner_.networks_);
+  const auto post = has_peers() ? owner_.planners_->write(observe_report(onsets), prospects)
+                                : PlannerTree::Post{};
   if (is_at_start()) owner_.boundary_copy_.clear();  // a save's footprint has ended by now
   // Or what is sent of the other buffer would depend on the past, and differ in a replay.
   for (const Box3& cells : zones.lowest_stair(own.box)) canvas.mirror(cells);
@@ -119,7 +118,7 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   step(0, rim_and_core[0], onsets, settling);
   auto cargo = owner_.packer_.pack(canvas, leg.steps, exchange.outgoing(), owner_.threads_);
   time_.book(effort_.packing);
-  const auto send = [&] { exchange.send(owner_.worker_, stint_.step, std::move(cargo)); };
+  const auto send = [&] { exchange.send(owner_.worker_, stint_.step, cargo, post); };
   step(0, rim_and_core[1], onsets, settling, [&] { time_.step_aside(effort_.packing, send); });
 
   // Only now, as the next box may be far away, and all that it lacks has been packed.

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "model/bytes.hpp"
 #include "model/errors.hpp"
+#include "model/operations.hpp"
 #include "polder/error.hpp"
 #include "polder/stencil_network.hpp"
 
@@ -17,6 +17,7 @@ constexpr Index kMostDelay = Index{1} << 20;
 }  // namespace
 
 void complete(core::NetworkSpec& spec, const Grid& grid) {
+  if (grid.is_periodic()) throw UsageError("a periodic stencil cannot have a network");
   for (const Point3& cell : spec.cells) {
     if (grid.bounds.contains(cell)) continue;
     throw UsageError(fmt::format("network '{}' has a node at {}, which is beyond the grid",
@@ -91,14 +92,6 @@ void Networks::carry_on(const core::RawSlice& slice) {
       set(slice, {network, node}, value_of(slice, {network, node}));
     }
   }
-}
-
-// Among all lines, since a team may not yet hold those of its next box.
-bool Networks::any_in(const Passage& passage) const {
-  const Box3 common = overlap(passage.box, passage.grid.origin_of(passage.next, passage.steps));
-  return std::ranges::any_of(lines_, [&](const DelayLine& line) {
-    return !intersection(line.path(), common).empty() && !line.births_in(passage).empty();
-  });
 }
 
 std::vector<std::span<std::byte>> Networks::values_in(const Passage& passage) {

@@ -25,7 +25,6 @@ class Networks : public core::Networks {
   void carry_on(const core::RawSlice& slice);
 
   // Both teams of a passage can tell which values it has, so those go end to end.
-  bool any_in(const Passage& passage) const;
   std::string pack(const Passage& passage);
   void unpack(const Passage& passage, core::Bytes packed);  // or zeros, if there are no bytes
 

@@ -6,7 +6,7 @@ Box3 Blocks::over(const Box3& cells) const {
   Box3 blocks;
   if (cells.empty()) return blocks;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    blocks.begin[axis] = cells.begin[axis] / size_[axis];
+    blocks.begin[axis] = floor_of(cells.begin[axis], size_[axis]);
     blocks.end[axis] = ceiling_of(cells.end[axis], size_[axis]);
   }
   return blocks;

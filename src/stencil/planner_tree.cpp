@@ -79,11 +79,11 @@ Index PlannerTree::legs_to_fit(std::size_t teams) {
   return 3 * tiers * (tiers + 1) / 2 + std::max<Index>(tiers - 1, 0);
 }
 
-PlannerTree::PlannerTree(const Grid& grid, const Teams& teams, int rank, Index stride,
+PlannerTree::PlannerTree(const Grid& grid, const Teams& teams, Cuts equal, int rank, Index stride,
                          const std::optional<std::vector<Cuts::Cut>>& cuts)
     : grid_(grid), rank_(rank), stride_(stride), tiers_(tiers_of(teams.count())) {
   POLDER_ASSERT(legs_ahead(teams.count()) <= kMostLegsAhead);
-  Cuts all = Cuts::equal(grid, teams);
+  Cuts all = std::move(equal);
   const std::vector<Cuts::Cut> equal_cuts = all.state().cuts;
   if (cuts) all.restore({*cuts, *cuts});
   const std::vector<Box3> boxes = all.boxes(grid.bounds);

@@ -75,6 +75,9 @@ class PlannerTree {
 
   // At rest, in equal areas or at the cuts between all teams that are given.
   PlannerTree(const Grid& grid, const Teams& teams, int rank, Index stride,
+              const std::optional<std::vector<Cuts::Cut>>& cuts = {})
+      : PlannerTree(grid, teams, Cuts::equal(grid, teams), rank, stride, cuts) {}
+  PlannerTree(const Grid& grid, const Teams& teams, Cuts equal, int rank, Index stride,
               const std::optional<std::vector<Cuts::Cut>>& cuts = {});
 
   bool has_peers() const { return tiers_ > 0; }              // or else there is nothing to plan

@@ -19,9 +19,12 @@ std::string start_of_name(std::string_view stencil, const Grid& grid) {
 }  // namespace
 
 std::string name_of_cells(std::string_view stencil, const Plan& plan) {
-  const auto& [cell_time, exchange_every, threads, access] = plan.options;
-  return fmt::format("{}{} {} {} {}", start_of_name(stencil, plan.grid), plan.grid.reach,
-                     cell_time.count(), exchange_every.value_or(0), threads);
+  const auto& [cell_time, exchange_every, threads, access, periodic] = plan.options;
+  const auto& wraps = plan.grid.wraps;
+  return fmt::format(
+      "{}{} {} {} {}{}", start_of_name(stencil, plan.grid), plan.grid.reach, cell_time.count(),
+      exchange_every.value_or(0), threads,
+      plan.grid.is_periodic() ? fmt::format(" {} {} {}", wraps[0], wraps[1], wraps[2]) : "");
 }
 
 std::string name_of_kept_copy(std::string_view stencil) {
@@ -37,9 +40,12 @@ std::optional<Plan> plan_in(std::string_view name, std::string_view stencil, con
   double cell_time = 0;
   Index exchange_every = 0;
   words >> plan.grid.reach >> cell_time >> exchange_every >> std::boolalpha >> plan.options.threads;
+  if (!words) return std::nullopt;
+  plan.grid.wraps = {};
+  for (bool& wraps : plan.grid.wraps) words >> wraps;  // if it is periodic
   plan.options.cell_time = decltype(plan.options.cell_time)(cell_time);
   if (exchange_every > 0) plan.options.exchange_every = exchange_every;
-  return words ? std::optional(plan) : std::nullopt;
+  return plan;
 }
 
 std::string name_of_field(std::string_view stencil, std::string_view field, core::FieldKind kind) {

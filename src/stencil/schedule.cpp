@@ -49,7 +49,8 @@ struct Cadence {
 std::vector<Index> cut_extents(const Grid& grid, const Box3& box) {
   std::vector<Index> extents;
   for (std::size_t axis = grid.first_axis; axis < 3; ++axis) {
-    if (box.extent(axis) < grid.bounds.extent(axis)) extents.push_back(box.extent(axis));
+    if (grid.wraps.at(axis) || box.extent(axis) < grid.bounds.extent(axis))
+      extents.push_back(box.extent(axis));
   }
   return extents;
 }

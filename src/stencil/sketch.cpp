@@ -26,7 +26,7 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
     return grown(box, by, by);
   };
   const Box3 window = overlap(with_margin(cells.box, margin),
-                              with_margin(hull(grid.bounds, cells.box), kUsualMargin));
+                              with_margin(hull(grid.limits(), cells.box), kUsualMargin));
   slice_.addressing = {window.begin, window.extent(1) * window.extent(2), window.extent(2)};
   const auto take_buffer = [&](std::size_t size) {
     std::size_t room = (window.size() + 2 * kPaddingCells) * size + kLineBytes;

@@ -12,6 +12,7 @@
 #include "stencil/likeness.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
 #include "stencil/outlook.hpp"
+#include "stencil/periodic.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -183,7 +184,9 @@ class Stencil : public core::Stencil,
     worker_.set_advancing(true);
     may_be_ahead_ = may_run_on(rules) || rules.review;
     const std::byte advanced = (history & kIsAfter03) | kHasAdvanced;
-    const Grid grid{grid_.bounds, grid_.first_axis, call.reach};
+    const Grid grid = grid_.with_reach(call.reach);
+    const auto wider_rules =
+        grid.is_periodic() ? std::optional(for_images(grid, rules)) : std::nullopt;
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
       if (is_open && at.number == 0) worker_.fence_fields(at.step);
       const bool is_review = course.is_review(at.number);
@@ -195,8 +198,9 @@ class Stencil : public core::Stencil,
       worker_.run_once([&] {
         packer_ = {};  // which holds the last save
         const Outlook outlook = outlook_from(course, at.number, call.reach, may_run_on(rules));
-        const CellOwner::Stint stint{at.step,           rules, grid, legs, outlook.prospects,
-                                     outlook.later_legs};
+        const CellOwner::Stint stint{
+            at.step,           wider_rules ? *wider_rules : rules, grid, legs, outlook.prospects,
+            outlook.later_legs};
         if (!is_review) return take(at, stint);
         if (!review(at, stint))
           worker_.set_state(at.step, history_, core::bytes_of(advanced | kWasEnded), false);
@@ -488,7 +492,14 @@ std::shared_ptr<Stencil> Stencil::declare(Worker& worker, std::string_view name,
   if (options.access == Access::kOpenInPod)
     refuse("its cuts move between pods, so it is either open or closed");
   const auto spare = std::make_shared<stencil::Spare>();
-  const stencil::Plan plan{{grid, 3 - dimensions, reach}, options};
+  stencil::Plan plan{{grid, 3 - dimensions, reach}, options};
+  const std::vector<bool>& periodic = options.periodic;
+  if (periodic.size() > 1 && periodic.size() != dimensions) {
+    refuse("`periodic` needs one value for all dimensions, or one for each");
+  }
+  for (std::size_t axis = 0; axis < dimensions && !periodic.empty(); ++axis) {
+    plan.grid.wraps.at(plan.grid.first_axis + axis) = periodic[axis % periodic.size()];
+  }
   const auto declared = std::make_shared<stencil::Stencil>(worker, name, plan, spare);
   worker.declare_keepsake(stencil::name_of_cells(name, plan), declared);
   worker.declare_keepsake(stencil::name_of_kept_copy(name), spare);

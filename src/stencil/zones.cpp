@@ -36,8 +36,8 @@ Zones::Zones(const Grid& grid, Index steps)
 Frustum Zones::pyramid(const Box3& box) const {
   Frustum pyramid{box};
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    if (box.begin[axis] > grid_.bounds.begin[axis]) pyramid.drift.begin[axis] = grid_.reach;
-    if (box.end[axis] < grid_.bounds.end[axis]) pyramid.drift.end[axis] = -grid_.reach;
+    if (box.begin[axis] > grid_.limits().begin[axis]) pyramid.drift.begin[axis] = grid_.reach;
+    if (box.end[axis] < grid_.limits().end[axis]) pyramid.drift.end[axis] = -grid_.reach;
   }
   pyramid.first = pyramid.at(1);
   return pyramid;
@@ -85,7 +85,7 @@ std::array<Zone, 2> Zones::rim_and_core(const Box3& box, const Box3& next) const
 Zone Zones::gaps(std::span<const Box3> boxes, const Box3& next) const {
   const Point3 spread = grid_.travel(steps_ - 1);
   const Frustum cone{grown(next, spread, spread), {grid_.travel(1), negated(grid_.travel(1))}};
-  Zone zone{{cone, {under_gaps(boxes, next).empty() ? Box3{} : grid_.bounds}}, {}, next};
+  Zone zone{{cone, {under_gaps(boxes, next).empty() ? Box3{} : grid_.limits()}}, {}, next};
   for (const Box3& box : boxes) zone.without.push_back(pyramid(box));
   return zone;
 }

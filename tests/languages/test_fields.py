@@ -30,7 +30,7 @@ def test_c_steps_a_stencil_from_zarr_to_zarr(start_job, tmp_path):
     xarray.Dataset({"start": (("y", "x"), cells)}).to_zarr(tmp_path / "in.zarr")
     paths = tmp_path / "in.zarr" / "start", tmp_path / "out.zarr"
     result = start_job(PLAIN, program("c-stencil"), *paths).finish()
-    assert result.stdout == "3 visits\n", result.stderr
+    assert sorted(result.stdout.splitlines()) == ["3 visits", "heard 3"], result.stderr
     cells[0, 0] += cells.size
     for _ in range(3):
         cells = np.pad(cells, [(1, 0), (0, 0)])[:-1] + np.arange(50)

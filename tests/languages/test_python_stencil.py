@@ -89,6 +89,45 @@ def test_all_rules_survive_a_crash(start_job, tmp_path):
     assert finish_through_a_crash(job).stdout.splitlines() == undivided_lines()
 
 
+def test_a_periodic_grid_wraps_around(run_script):
+    result = run_script(
+        """
+        ring = polder.Stencil(job, "ring", (30, 40), 1, periodic=(False, True))
+        marks = ring.field(np.int64)
+        def shift(cells):
+            cells.write(marks)[...] = cells.read(marks)[1:-1, :-2]
+        for step in job.once():
+            step.put(marks, (7, 35), 1)
+        ring.advance(50, shift)
+        for step in job.once():
+            if step.rank == 0:
+                step.print(np.argwhere(step.get(marks, np.s_[:, :])).tolist())
+        """
+    )
+    assert result.stdout == "[[7, 5]]\n", result.stderr
+
+
+def test_a_link_delivers_each_value_once_through_a_crash(start_job, tmp_path):
+    body = f"""
+        basin = polder.Stencil(job, "basin", (60, 60), 1)
+        water = basin.field(np.int64)
+        pump = basin.network(np.int64, "pump", [(2, 3), (57, 50)], [(0, 1, 70)])
+        def kernel(cells):
+            cells.write(water)[...] = cells.read(water)[1:-1, 1:-1]
+            for node in cells.nodes(pump):
+                node.set(node.value + 1)
+                if node.number == 1:
+                    cells.write(water)[node.cell_in_box] += node.heard(0)
+        for report in job.supersteps({ROUNDS}):
+            basin.advance({STEPS}, kernel)
+            if job.rank == 0:
+                report.print(report.get(water, (57, 50)))
+        """
+    job = start_job(PROTECTED + " --save-every job=5", *script(tmp_path, body), env=PYTHON_ENV)
+    arrived = [sum(range(STEPS * (done + 1) - 70 + 1)) for done in range(ROUNDS)]
+    assert finish_through_a_crash(job).stdout.split() == list(map(str, arrived))
+
+
 PLATE = """
 plate = polder.Stencil(job, "plate", (40, 40), 1, threads=True)
 heat, peak, kept = plate.field(np.float32), plate.record(np.float32), []

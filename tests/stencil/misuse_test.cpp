@@ -78,6 +78,15 @@ TEST(StencilMisuse, HearingALinkThatLeadsElsewhere) {
   EXPECT_THAT(failure_of(program), HasSubstr("no link 0 that leads to node 0"));
 }
 
+TEST(StencilMisuse, PeriodicInTooManyDimensionsOrWithANetwork) {
+  EXPECT_THAT(failure_to_declare({4, 4}, 1, {.periodic = {true, true, true}}),
+              HasSubstr("one for each"));
+  const auto program = [](Job& job) {
+    Stencil<2>(job, "ring", {4, 4}, 1, {.periodic = {true}}).network<int>("pipes", {});
+  };
+  EXPECT_THAT(failure_of(program), HasSubstr("cannot have a network"));
+}
+
 TEST(StencilMisuse, ExtentOutOfRange) {
   for (const Index rows : {0, -3, (1 << 20) + 1}) {
     EXPECT_THAT(failure_to_declare({rows, 4}, 1),

@@ -35,7 +35,8 @@ LoadReport wet(const Box3& box, Pace pace = {}) {
 // All teams' planners, and the post between them.
 struct Planners {
   explicit Planners(Teams all) : teams(std::move(all)) {
-    for (const int rank : teams.captains()) trees.emplace_back(kGrid, teams, rank, kStride);
+    const Cuts equal = Cuts::equal(kGrid, teams);
+    for (const int rank : teams.captains()) trees.emplace_back(kGrid, teams, equal, rank, kStride);
   }
 
   const Move& move(std::size_t team) const { return trees[team].itinerary().own; }

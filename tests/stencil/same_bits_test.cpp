@@ -36,10 +36,18 @@ struct Blots {
   bool is_ended_by_review = false;
   std::vector<Point3> nodes;
   std::vector<Link> links;
+  std::array<bool, 3> wraps{};
 
-  Word ground(const Point3& point) const {
-    return grid.contains(point) ? hash_of(point, 1) | 1 : 7;
+  Point3 wrapped(Point3 point) const {
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      const Index extent = grid.end[axis];
+      if (wraps.at(axis)) point[axis] = (point[axis] % extent + extent) % extent;
+    }
+    return point;
   }
+  bool has(const Point3& point) const { return grid.contains(wrapped(point)); }
+
+  Word ground(const Point3& point) const { return has(point) ? hash_of(wrapped(point), 1) | 1 : 7; }
   Word initial(const Point3& point) const { return starts_blank ? 0 : hash_of(point, 2); }
   static bool is_watched(Index step) { return step % 7 == 3; }
 
@@ -81,7 +89,7 @@ Outcome undivided(const Blots& blots) {
   for_each_point(blots.grid, [&](const Point3& point) { now.push_back(blots.initial(point)); });
   std::vector<std::uint64_t> totals(now.size());
   const auto value = [&](const Point3& point) {
-    return blots.grid.contains(point) ? now[ordinal_in(blots.grid, point)] : 0;
+    return blots.has(point) ? now[ordinal_in(blots.grid, blots.wrapped(point))] : 0;
   };
   std::vector<Word> nodes(blots.nodes.size());
   std::iota(nodes.begin(), nodes.end(), 0);
@@ -125,7 +133,7 @@ class Divided {
       : job_(job),
         blots_(blots),
         stencil_(job, "blots", core::narrow<N>(blots.grid).end,
-                 blots.reaches_by_rules ? 1 : blots.reach[2], options),
+                 blots.reaches_by_rules ? 1 : blots.reach[2], with_wraps(options)),
         values_(stencil_.template field<Word>()),
         totals_(stencil_.template record<std::uint64_t>()),
         ground_(stencil_.template constant<Word>(
@@ -137,8 +145,9 @@ class Divided {
         watched_(job.state<std::uint64_t>("watched")),
         cells_(job.state<std::uint64_t>("cells")) {
     std::vector<Point<N>> cells;
-    for (const Point3& cell : blots.nodes) cells.push_back(core::narrow<N>(Box3{cell, cell}).begin);
-    network_ = stencil_.template network<Word>("network", cells, blots.links);
+    for (const Point3& cell : blots.nodes)
+      cells.push_back(core::narrow<N>(stencil::box_of(cell)).begin);
+    if (!cells.empty()) network_ = stencil_.template network<Word>("network", cells, blots.links);
   }
 
   // Returns the boxes that this worker has held between advances.
@@ -147,10 +156,11 @@ class Divided {
       const Slice<N> own = stencil_.own(step);
       each(own.box(),
            [&](const Point3& point) { at(own.write(values_), point) = blots_.initial(point); });
-      own.set(network_, [](const Node<Word, N>& node) { return node.number(); });
-      own.for_each_in_transit(network_, [](std::size_t link, Index age, Word& value) {
-        value = Blots::initial_in_transit(link, age);
-      });
+      if (network_) own.set(*network_, [](const Node<Word, N>& node) { return node.number(); });
+      if (network_)
+        own.for_each_in_transit(*network_, [](std::size_t link, Index age, Word& value) {
+          value = Blots::initial_in_transit(link, age);
+        });
     }
     std::set<std::string> boxes;
     Index first = 0;
@@ -178,6 +188,11 @@ class Divided {
   }
 
  private:
+  StencilOptions with_wraps(StencilOptions options) const {
+    options.periodic.assign(blots_.wraps.end() - N, blots_.wraps.end());
+    return options;
+  }
+
   static void each(const Box<N>& box, auto visit) { for_each_point(core::widen(box), visit); }
   template <class T>
   static T& at(const FieldView<T, N>& cells, const Point3& point) {
@@ -201,8 +216,9 @@ class Divided {
 
   void step(const Slice<N>& slice, Index first) const {
     EXPECT_TRUE(prepared_.at(slice.step()).covers(slice.box()));
+    EXPECT_TRUE(blots_.grid.covers(core::widen(slice.box())));
     const auto is_held = [&](const Point3& point) {
-      return !blots_.reaches_by_rules || blots_.grid.contains(point);
+      return !blots_.reaches_by_rules || blots_.has(point);
     };
     const auto value = [&](const Point3& point) {
       return is_held(point) ? at(slice.read(values_), point) : 0;
@@ -213,12 +229,13 @@ class Divided {
     each(slice.box(), [&](const Point3& point) {
       at(slice.write(values_), point) = blots_.next(point, first + slice.step(), value, ground);
     });
-    slice.set(network_, [&](const Node<Word, N>& node) {
-      return blots_.next_of_node(
-          node.number(), at(slice.write(values_), core::widen(node.cell())),
-          [&](std::size_t other) { return slice.read(network_, other); },
-          [&](std::size_t link) { return node.heard(link); });
-    });
+    if (network_)
+      slice.set(*network_, [&](const Node<Word, N>& node) {
+        return blots_.next_of_node(
+            node.number(), at(slice.write(values_), core::widen(node.cell())),
+            [&](std::size_t other) { return slice.read(*network_, other); },
+            [&](std::size_t link) { return node.heard(link); });
+      });
     each(slice.owned(), [&](const Point3& point) {
       at(slice.update(totals_), point) += at(slice.write(values_), point);
     });
@@ -253,8 +270,9 @@ class Divided {
               each(slice.box(), [&](const Point3& point) {
                 sum += hash_of(point, at(slice.read(values_), point) + first + slice.step());
               });
-              slice.for_each_node(network_,
-                                  [&](const Node<Word, N>& node) { sum += node.value(); });
+              if (network_)
+                slice.for_each_node(*network_,
+                                    [&](const Node<Word, N>& node) { sum += node.value(); });
               const std::scoped_lock lock(mutex_);
               unsettled_[slice.step()] += sum;
             },
@@ -283,7 +301,7 @@ class Divided {
   Field<Word> values_;
   Record<std::uint64_t> totals_;
   Constant<Word> ground_;
-  Network<Word> network_;
+  std::optional<Network<Word>> network_;
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;
   State<std::uint64_t> cells_;
@@ -293,10 +311,9 @@ class Divided {
 };
 
 constexpr int kFirstSeedWithLinks = 1000;
+constexpr int kFirstPeriodicSeed = 2000;
 
-auto seeds_with_links(int count) {
-  return ::testing::Range(kFirstSeedWithLinks, kFirstSeedWithLinks + count);
-}
+auto seeds_from(int first, int count) { return ::testing::Range(first, first + count); }
 
 class SameBits : public ::testing::TestWithParam<int> {
  protected:
@@ -321,7 +338,11 @@ class SameBits : public ::testing::TestWithParam<int> {
     blots.runs_on = GetParam() % 3 > 0;
     blots.reaches_by_rules = GetParam() % 2 > 0;
     blots.is_ended_by_review = GetParam() % 5 > 2;
-    if (GetParam() >= kFirstSeedWithLinks) draw_network(blots);
+    if (GetParam() >= kFirstPeriodicSeed) {
+      blots.wraps = {is_solid && draw(0, 2) > 0, draw(0, 2) > 0, draw(0, 2) > 0};
+    } else if (GetParam() >= kFirstSeedWithLinks) {
+      draw_network(blots);
+    }
     return blots;
   }
 
@@ -387,7 +408,8 @@ TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
-INSTANTIATE_TEST_SUITE_P(WithLinks, SameBits, seeds_with_links(20));
+INSTANTIATE_TEST_SUITE_P(WithLinks, SameBits, seeds_from(kFirstSeedWithLinks, 20));
+INSTANTIATE_TEST_SUITE_P(Periodic, SameBits, seeds_from(kFirstPeriodicSeed, 20));
 
 class ManyLegs : public SameBits {};
 
@@ -410,7 +432,8 @@ TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyLegs, ::testing::Range(0, 12));
-INSTANTIATE_TEST_SUITE_P(WithLinks, ManyLegs, seeds_with_links(4));
+INSTANTIATE_TEST_SUITE_P(WithLinks, ManyLegs, seeds_from(kFirstSeedWithLinks, 4));
+INSTANTIATE_TEST_SUITE_P(Periodic, ManyLegs, seeds_from(kFirstPeriodicSeed, 4));
 
 // Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
 // over 10 steps, which would take a second.
@@ -470,7 +493,8 @@ TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
-INSTANTIATE_TEST_SUITE_P(WithLinks, OtherSeats, seeds_with_links(5));
+INSTANTIATE_TEST_SUITE_P(WithLinks, OtherSeats, seeds_from(kFirstSeedWithLinks, 5));
+INSTANTIATE_TEST_SUITE_P(Periodic, OtherSeats, seeds_from(kFirstPeriodicSeed, 5));
 
 TEST(Cuts, FollowTheCellsThatMove) {
   const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};

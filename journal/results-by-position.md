@@ -110,6 +110,34 @@ That needed no earlier write by a worker, which we had not seen until we wrote t
 A resumed program that removed this folder took the stays of earlier runs with it, and ended with status 1. A second copy of the stays in `--dir` would hide a real loss of the folder.
 So that copy counts only once a later stay says that a worker has removed the books.
 
+### Between a look and a rename
+
+A tool takes no lock, so it could write after the receiver had judged the old file and before the copy's rename, which then dropped its bytes with status 0.
+
+| option | verdict |
+|---|---|
+| look again just before the rename | It narrows the gap, and cannot close it. |
+| link the old file aside, then rename | It misses a tool that renames, or that makes the file. |
+| **swap the two, then examine what was displaced** | Chosen. No new writer can reach that file by its name. If it is not as it was found, it is swapped back and the whole decision is made again. |
+
+A lease tells whether a writer still has it open. That also ended a loss that we had not listed: a file that was open and not yet written to. NFS has no swap, so there the old file
+is renamed away and the copy linked in. A write to the copy before it is swapped back is kept as one more rival. Each replaced file is now read once more.
+
+### Runs without `--collect`
+
+They made no seals, so a tool's bytes kept a worker's earlier position. Writing the cases down showed three more of the kind, all with status 0. A tool's file that no worker had touched
+passed for yesterday's, and stayed on its host. In the launcher's folder it was replaced by any copy. And a tool's write in a resume without the flag left the earlier run's copy in force.
+
+| option | verdict |
+|---|---|
+| every version from such a run is open-ended | Hosts that take turns at one name would race, which 0.3.0 got right. |
+| seal as with `--collect` | The folder is unknown, so every scratch file of every job over ssh would be read or synced at each boundary. |
+| **seal within 1 s and 1% of the run's time; what is left over is open-ended** | Chosen. |
+| every old file on a host is a possible version | Yesterday's forecast would race with today's. |
+| **agents note when each view was on the host, and a file stamped within such a visit is an open-ended version** | Chosen. The stamp admits a file and names its view. It never orders two of one view. |
+
+The host that shared the launcher's folder may report late, or never. So every other host's offers carry its own arrivals, converted by one round trip to that folder's clock.
+
 ### Books that a program does not see
 
 `os.remove` on each listed name failed on the books' folder, and `shutil.rmtree` failed if an update came in between. Books beside the folder would need a writable parent
@@ -158,12 +186,12 @@ The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agen
 - Time stamps still say *whether* a file needs a new digest. Their values are compared in four places, none of which orders anything: a file in the launcher's folder may be a tool's if it has changed since a sharing host came; a file behind a link
   that leads out of the folder is an input if it is older than the job and was not heard; another job's manifest is read only if it has changed since the launch;
   and old books are removed after 30 days. The migration orders the dues of 0.3.0 by their stamps, as that release promised.
-- A copy can replace a file in the launcher's folder in the instant between a look at it and the rename. If that write was heard, the run ends with status 1. A tool's is lost.
+- A displaced file is checked once. An `open` that the kernel has held up since before the swap, with the name already looked up, would get past that. So would any write, if the stand-in is killed between the swap and the check.
 - A name that was heard but not yet entered when its host crashed is trusted at the next launch, and then replaced by the replay.
 - If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
 - Nothing was run on NFS, or on more than six hosts.
-- A run without `--collect` makes no seals, so a tool's write in it needs `publish`.
+- Visits assume that a file server's clock keeps its distance from the host's between the two launches.
 - An open-ended version has no upper bound. So a file that is closed a superstep after its opening races with another host's much later version.
 - An agent makes the collected folder again if it is gone. `rm -r results; mv new results` can then move `new` into it, and a `mkdir` fails if it comes
   between the agent's making of the folder and of the books.

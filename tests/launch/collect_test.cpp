@@ -178,6 +178,84 @@ TEST_F(CollectTest, AWriteBetweenTheListingAndTheReadingBreaksALargeFilesSeal) {
   EXPECT_FALSE(is_sealed());
 }
 
+// A host that shares the launcher's folder has begun to run the job.
+class SharedFolderTest : public CollectTest {
+ protected:
+  SharedFolderTest() {
+    write(file_, "yesterday");
+    const FileTime arrival = stamp_of(file_).value().changed + 1ns;
+    LauncherManifest(here_, job_).enter_inbox({{{job_.run, {}}, arrival}});
+    let_clocks_tick();
+    write(there_ / "file", "copy");
+    hear(there_ / "file");
+  }
+
+  void expect_a_race() const {
+    EXPECT_THAT(collected(), ElementsAre(".polder-raced-1-file", "file"));
+    EXPECT_EQ(read_file(file_), "by a tool");
+    EXPECT_EQ(read_file(here_ / ".polder-raced-1-file"), "copy");
+    LauncherManifest(here_, job_).change("file", [](const NameSlot& slot) {
+      EXPECT_TRUE(slot.history.has_race());
+    });
+  }
+
+  const fs::path file_ = here_ / "file";
+};
+
+// A lease holds the receiver in its look at the old file, while the tool puts a new one there.
+TEST_F(SharedFolderTest, AToolsWriteBetweenTheLookAndTheRenameIsKept) {
+  write(here_ / ".draft-tool", "by a tool");
+  const Descriptor old(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+  std::jthread tool;
+  on_part_ = [&](int) {
+    ::fcntl(old.get(), F_SETSIG, SIGURG);
+    checked(::fcntl(old.get(), F_SETLEASE, F_WRLCK), "lease");
+    tool = std::jthread([&] {
+      while (::fcntl(old.get(), F_GETLEASE) == F_WRLCK) std::this_thread::yield();
+      let_clocks_tick();
+      fs::rename(here_ / ".draft-tool", file_);
+      ::fcntl(old.get(), F_SETLEASE, F_UNLCK);
+    });
+    return std::nullopt;
+  };
+  collect();
+  expect_a_race();
+}
+
+TEST_F(SharedFolderTest, NoCopyReplacesAFileThatAToolHasOpen) {
+  std::fstream tool(file_);
+  collect();
+  tool << "by a tool" << std::flush;
+  expect_a_race();
+}
+
+TEST_F(SharedFolderTest, AFileFromBeforeTheJobGivesWay) {
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(file_), "copy");
+}
+
+TEST_F(SharedFolderTest, EachKindOfWriteAfterTheLookGetsItsNameBack) {
+  const fs::path copy = here_ / "copy";
+  write(copy, "copy", 1h);
+  const auto expect_overtaken = [&](const auto& tool, const std::string& text) {
+    const FoundFile found = look_at(file_);
+    tool();
+    EXPECT_THROW(replace(found, copy), Overtaken);
+    EXPECT_EQ(read_file(file_), text);
+    EXPECT_EQ(read_file(copy), "copy");
+  };
+  const auto keep_size_and_time = [&, time = fs::last_write_time(file_)] {
+    write(file_, "yesterdax");
+    fs::last_write_time(file_, time);
+  };
+  expect_overtaken(keep_size_and_time, "yesterdax");
+  std::fstream open;
+  expect_overtaken([&] { open.open(file_); }, "yesterdax");
+  fs::remove(file_);
+  expect_overtaken([&] { write(file_, "new"); }, "new");
+}
+
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
   on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };

@@ -44,8 +44,9 @@ def ssh(lab):
 def launch(lab, ssh, start_job):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
-    def start(body, shape="3", name="job", more=()):
-        flags = ["--shape", shape, "--collect", "results", "--hosts", "hosts", "--ssh", ssh.command]
+    def start(body, shape="3", name="job", more=(), collect=True):
+        flags = ["--shape", shape, "--hosts", "hosts", "--ssh", ssh.command]
+        flags += ["--collect", "results"] if collect else []
         command = script(lab.shared, PREAMBLE.format(shared=str(lab.shared)) + body)
         prefix = [*lab.on(HEAD), "env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"]
         return start_job([*flags, *more], *command, directory=lab.work / name, prefix=prefix)
@@ -241,6 +242,74 @@ def test_a_folder_is_sealed_that_is_renamed_behind_an_outward_link(lab, launch, 
     assert result.status == has_tool, result.stderr
     versions = {path.read_text() for path in lab.work.glob("results/link/maps/*table")}
     assert versions == ({"second", "third"} if has_tool else {"second"})
+
+
+def in_turn(*writes):
+    """A program in which each (host, statement) has a superstep of its own."""
+    return f"""
+        os.makedirs("results", exist_ok=True)
+        for step in job.supersteps({len(writes)}):
+            if host == {writes!r}[step.number][0]:
+                exec({writes!r}[step.number][1])
+    """
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["apart", "shared"])
+@pytest.mark.parametrize("first", ["write('first')", "pass"])
+def test_a_tools_file_from_a_run_without_collect_is_kept(lab, launch, first, is_shared):
+    if is_shared:
+        share_results(lab, lab.work, lab.disk("a"))
+    body = in_turn(("a", first), ("b", "write('second')"), ("a", "write_unheard('third')"))
+    finish(launch(body, collect=False))
+    assert_a_race_of(lab, launch(body).finish(), {"second", "third"})
+
+
+def test_it_is_kept_also_if_the_sharing_host_does_not_come_back(lab, launch):
+    share_results(lab, lab.work, lab.disk("a"))
+    body = in_turn(("b", "write('second')"), ("a", "write_unheard('third')"))
+    finish(launch(body, collect=False))
+    lab.run("a", "sh", "-ec", "rm -r job/collected-*")
+    assert launch(body).finish().status == 1
+    assert {path.read_text() for path in lab.work.glob("results/*table")} == {"second", "third"}
+
+
+@pytest.mark.parametrize("sharing", ["", "a", "b"])
+def test_a_run_without_collect_orders_heard_files_and_leaves_old_ones(lab, launch, sharing):
+    share_results(lab, lab.work, *map(lab.disk, sharing))
+    lab.run("c", "sh", "-ec", "mkdir results; echo yesterday | tee results/map results/old")
+    time.sleep(0.1)  # until no stamp can be that of the run
+    writes = ("a", "write('early', 'map')"), ("b", "write('late', 'map')")
+    body = in_turn(*writes, ("c", "write_unheard('tool')"))
+    finish(launch(body, collect=False))
+    finish(launch(body))
+    folder = lab.work / "results"
+    assert {name: (folder / name).read_text() for name in names_in(folder)} == {
+        "map": "late",
+        "table": "tool",
+    }
+
+
+def test_a_tools_file_from_a_resume_without_collect_replaces_the_copy(lab, launch):
+    body = """
+        for step in job.once():
+            if host == "a":
+                write("early")
+        for step in job.supersteps(100000):
+            if step.observe(lambda: os.path.exists(SHARED + "/tool")):
+                break
+            time.sleep(0.05)
+        for step in job.once():
+            if host == "a":
+                write_unheard("late")
+    """
+    job = launch(body)
+    job.wait_for_superstep(2)
+    os.killpg(job.launcher.pid, signal.SIGINT)
+    assert job.finish().status == 75
+    open_gates(lab, "tool")
+    finish(launch(body, collect=False))
+    finish(launch(body))
+    assert (lab.work / "results/table").read_text() == "late"
 
 
 def test_a_file_that_stays_open_replaces_what_was_written_before_its_opening(lab, launch):

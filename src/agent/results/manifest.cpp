@@ -81,9 +81,10 @@ std::string HostManifest::last_update() const {
   return load<std::string>(directory_ / "updated").value_or("");
 }
 
-// Of the jobs that have been at work here since this launch came.
-Batch HostManifest::claims_of_others() const {
-  const FileTime came = stamp_of(baseline_folder(site_)).value_or(FileStamp()).modified;
+// Of the jobs that have been at work here since this launch came, or one of the visits.
+Batch HostManifest::claims_of_others(const Visits& visits) const {
+  FileTime came = stamp_of(baseline_folder(site_)).value_or(FileStamp()).modified;
+  for (const auto& [visitor, visit] : visits) came = std::min(came, visit.from);
   const fs::path top = fs::weakly_canonical(site_.folder);
   Batch claims;
   for (const fs::path& other : posted_in(directory_.parent_path())) {
@@ -105,8 +106,9 @@ bool HostManifest::try_update(std::uint64_t run) const {
   const std::vector<fs::path> batches = posted_in(inbox());
   Manifest manifest = read();
   if (manifest.folder == 0) manifest.folder = random_id();
-  ManifestUpdate update(site_.folder, manifest, read_batches(batches),
-                        [this] { return claims_of_others(); });
+  Batch heard = read_batches(batches);
+  const auto claims = [this, visits = heard.visits] { return claims_of_others(visits); };
+  ManifestUpdate update(site_.folder, manifest, std::move(heard), claims);
 
   const fs::path baseline = baseline_folder(site_) / "files";
   const bool is_new_launch = std::exchange(manifest.launch, site_.launch) != site_.launch;

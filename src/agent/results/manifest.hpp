@@ -45,7 +45,8 @@ struct Manifest {
   std::map<MachineId, std::pair<std::uint64_t, Stay>> stays;  // each after its serial
   Baseline foreign;                               // as of the first launch, but for its files
   std::map<std::string, std::string> unreadable;  // where entries may be lacking: why
-  POLDER_FIELDS(serial, folder, launch, run, entries, stays, foreign, unreadable)
+  Arrivals arrivals;                              // of runs without `--collect`
+  POLDER_FIELDS(serial, folder, launch, run, entries, stays, foreign, unreadable, arrivals)
 };
 
 // A collected folder, as one launch sees it.
@@ -85,7 +86,7 @@ class HostManifest {
   std::string last_update() const;
 
  private:
-  Batch claims_of_others() const;
+  Batch claims_of_others(const Visits& visits) const;
 
   Site site_;
   std::filesystem::path directory_;

@@ -143,13 +143,16 @@ void ManifestUpdate::enter(const ListedFile& file) {
   const bool is_held = found != manifest_.entries.end() && found->second.state == State::kHeld;
   const Entry* const old = is_held ? &found->second : nullptr;
   const Notice* const notice = notice_for(file);
-  if (is_input(file) || (!notice && !old && holds(manifest_.foreign.files, file.name, file.stamp)))
-    return;
+  const std::optional<Place> visit =
+      place_at(heard_.visits, {file.stamp.modified, file.stamp.changed});
+  const bool was_there =
+      is_input(file) || (!notice && !old && holds(manifest_.foreign.files, file.name, file.stamp));
+  if (was_there && !visit) return;
   // A write through a mapping may leave no trace but the bytes.
   const bool is_unchanged = old && file.stamp.is_untouched_since(old->stamp) &&
                             file.rights == old->rights && !old->may_change_unstamped &&
                             !(heard_.is_last && old->place.run == manifest_.run);
-  if (is_unchanged && !notice) return;
+  if (is_unchanged && !notice && !visit) return;
   if (!notice && (!old || old->place.steps.empty()) && is_anothers(file)) {
     if (old) change_state(found->second, State::kRemoved);  // that job's notice was on its way
     manifest_.foreign.files[file.name] = file.stamp;
@@ -158,10 +161,13 @@ void ManifestUpdate::enter(const ListedFile& file) {
   }
 
   const fs::path path = folder_ / file.name;
-  Entry entry{.serial = serial_, .place = unheard_, .rights = file.rights, .stamp = file.stamp};
+  Entry entry{.serial = serial_,
+              .place = was_there && visit ? *visit : unheard_,
+              .rights = file.rights,
+              .stamp = file.stamp};
   entry.may_change_unstamped = !is_at_rest(file.stamp.changed) || !make_stores_stamp(path);
   if (notice && notice->left && !file.stamp.may_have_same_bytes(*notice->left) &&
-      S_ISREG(notice->left->mode)) {
+      S_ISREG(notice->left->mode) && !(visit && precedes(notice->place, *visit))) {
     if (old) return;
     entry.state = State::kLost;
     manifest_.foreign.files[file.name] = file.stamp;
@@ -174,6 +180,8 @@ void ManifestUpdate::enter(const ListedFile& file) {
   }
 
   place(entry, file, old, notice);
+  if (visit && (!entry.is_sealed || entry.place.is_open_ended) && precedes(entry.place, *visit))
+    entry.place = *visit;
   const bool is_same = old && old->digest == entry.digest;
   if (is_same && old->place == entry.place && old->rights == entry.rights) {
     entry.serial = old->serial;
@@ -207,6 +215,8 @@ void ManifestUpdate::enter_stays() {
 
 void ManifestUpdate::enter(const Listing& listing) {
   enter_stays();
+  add_arrivals(manifest_.arrivals, heard_.visits);
+  if (!heard_.visits.empty()) manifest_.serial = serial_;
   for (const auto& [name, why] : listing.unreadable) note_unreadable(name, why);
   std::set<std::string_view> names;
   for (const ListedFile& file : listing.files) {

@@ -26,9 +26,9 @@ void Batch::add(const Stay& stay) {
 void Batch::add(const Batch& other) {
   for (const auto& [path, notice] : other.notices) add(path, notice);
   for (const auto& [machine, stay] : other.stays) add(stay);
-  for (const auto& [who, time] : other.arrivals) {
-    FileTime& first = arrivals.try_emplace(who, time).first->second;
-    first = std::min(first, time);
+  add_arrivals(arrivals, other.arrivals);
+  for (const auto& [visitor, visit] : other.visits) {
+    for (const FileTime time : {visit.from, visit.until}) visits[visitor].include(time);
   }
   is_last |= other.is_last;
 }

@@ -6,6 +6,7 @@
 #include "agent/results/place.hpp"
 #include "agent/results/seal.hpp"
 #include "agent/results/stay.hpp"
+#include "agent/results/visits.hpp"
 #include "os/files/folder_listing.hpp"
 
 namespace polder::results {
@@ -17,14 +18,11 @@ struct Notice {
   POLDER_FIELDS(place, left, seals)
 };
 
-// When workers first came to the launcher's folder, by that folder's clock: for each run, pod and
-// view. A file there that has changed since may be a tool's.
-using Arrivals = std::map<std::pair<std::uint64_t, std::pair<Pod, ViewNumber>>, FileTime>;
-
 struct Batch {
   std::map<std::string, Notice> notices;  // by real path
   std::map<MachineId, Stay> stays;
-  Arrivals arrivals;
+  Arrivals arrivals;  // in the launcher's folder. A file that has changed since may be a tool's
+  Visits visits;  // by the host's clock in the scratch folder, and later by the collected folder's
   bool is_last = false;  // of its agent, whose workers have ended
 
   // These keep the later of two, but the earlier arrival.
@@ -34,7 +32,7 @@ struct Batch {
 
   // The latest for this path or for a folder on its way. Null if there is none.
   const Notice* find(std::string_view path) const;
-  POLDER_FIELDS(notices, stays, arrivals, is_last)
+  POLDER_FIELDS(notices, stays, arrivals, visits, is_last)
 };
 
 // Returns its file. Throws std::system_error.

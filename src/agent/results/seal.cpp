@@ -26,22 +26,31 @@ Digest seal_by_stamp(const FileStamp& stamp) { return seal_with(stamp, stamp.cha
 // A worker waits meanwhile, so it reads a file only if that is quicker than waiting out the tick.
 class Sealer {
  public:
-  explicit Sealer(const Site& site) : site_(site) {}
+  Sealer(const Site& site, Time deadline) : site_(site), deadline_(deadline) {}
 
   Seals seal(const std::string& path) {
     Seals seals{Digest()};
-    for (const ListedFile& file : files_of(path))
-      seals.insert(seal(file, lies_in(file.real, path)));
+    if (!has_time()) return seals;
+    for (const ListedFile& file : files_of(path)) {
+      if (has_time()) seals.insert(seal(file, lies_in(file.real, path)));
+    }
     return seals;
   }
 
   void await_tick() const { std::this_thread::sleep_until(next_tick_); }
 
  private:
+  bool has_time() const { return Time::clock::now() < deadline_; }
+
   // A folder elsewhere may be vast. It counts only as far as links in the collected one lead there.
   std::vector<ListedFile> files_of(const std::string& path) {
-    if (!stamp_of(path).value_or(FileStamp()).is_folder() || lies_within(path, site_.folder))
+    if (!stamp_of(path).value_or(FileStamp()).is_folder())
       return list_results({.folder = path}).files;
+    const bool may_be_collected = site_.folder.empty()
+                                      ? stamp_of_link(path).value_or(FileStamp()).is_folder()
+                                      : lies_within(path, site_.folder);
+    if (may_be_collected) return list_results({.folder = path}).files;
+    if (site_.folder.empty()) return {};
     if (!collected_) collected_ = list_results(site_);
     const auto is_below = [&](const std::string& other) { return lies_in(other, path); };
     std::vector<ListedFile> files;
@@ -62,14 +71,15 @@ class Sealer {
   }
 
   const Site& site_;
+  const Time deadline_;
   std::optional<Listing> collected_;
   Time next_tick_;
 };
 
 }  // namespace
 
-void seal(Batch& batch, const Site& site) {
-  Sealer sealer(site);
+void seal(Batch& batch, const Site& site, Time deadline) {
+  Sealer sealer(site, deadline);
   for (auto& [path, notice] : batch.notices) notice.seals = sealer.seal(path);
   sealer.await_tick();
 }

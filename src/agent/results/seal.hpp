@@ -15,8 +15,9 @@ struct Site;
 using Seals = std::set<Digest>;
 
 // Gives each notice the seals of the files that it stands for, and leaves none without. Any change
-// after the return breaks the file's seal.
-void seal(Batch& batch, const Site& site);
+// after the return breaks the file's seal. What it has not reached by the deadline gets a broken
+// one. The site has no folder if none is collected yet.
+void seal(Batch& batch, const Site& site, Time deadline = Time::max());
 
 // `digest` is of all the file's bytes, as they were read after `stamp` was taken.
 Digest seal_of(const FileStamp& stamp, const Digest& digest);

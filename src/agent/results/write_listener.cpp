@@ -21,6 +21,8 @@ using Mode = Instructions::Mode;
 static_assert(write_notice::kMostLevels >= kMaxDepth);
 
 constexpr int kPipeBytes = 1 << 20;
+constexpr int kRunTimeForEachSealTime = 100;
+constexpr Duration kMostSavedSealTime = std::chrono::seconds(1);
 
 std::string path_of(const Descriptor& own) {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), own.get());
@@ -44,16 +46,17 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status&
   const PodStatus& own = status.pods[index(pod)];
   const std::scoped_lock lock(mutex_);
   follow_workers();
+  if (!starts_.empty()) extend_visit();
   if (std::exchange(stay_.view, own.view.number) != own.view.number) workers_.clear();
   stay_.run = status.run;
   stay_.pod = pod;
+  extend_visit();
   if (instructions_.mode == Mode::kShared) {
     arrivals_.try_emplace({stay_.run, {pod, stay_.view}},
                           FileTime::clock::now() + instructions_.clock_lead);
   }
 
-  Page page{.start = static_cast<std::uint32_t>(starts_.size()),
-            .wants_seals = instructions_.mode != Mode::kDeferred};
+  Page page{.start = static_cast<std::uint32_t>(starts_.size())};
   page.show(*own.start);
   page.is_way_back = page.ordinal > 0;
   auto span = std::ranges::find_if(stay_.spans, [&](const Span& earlier) {
@@ -86,6 +89,11 @@ void WriteListener::follow_workers() {
     Span& span = stay_.spans[starts_[worker.start].span];
     span.to = std::max(span.to, page.ordinal);
   }
+}
+
+void WriteListener::extend_visit() {
+  if (instructions_.mode == Mode::kDeferred)
+    visits_[{stay_.run, {stay_.pod, stay_.view}}].include(FileTime::clock::now());
 }
 
 void WriteListener::close(bool ends_run) {
@@ -122,7 +130,7 @@ void WriteListener::hear(const Page& page, const std::string& path) {
   } else {
     const Notice notice{place_of(page)};
     if (lies_in(path, folder_)) heard_.add(path, notice);
-    if (worker && page.wants_seals) worker->unsealed.add(path, notice);
+    if (worker) worker->unsealed.add(path, notice);
   }
 }
 
@@ -143,6 +151,14 @@ void WriteListener::read_pipe() {
   unread_.erase(0, unread_.size() - rest.size());
 }
 
+// Most jobs without `--collect` never get it, so they must not be slowed for its sake.
+void WriteListener::seal_in_spare_time(Batch& batch) {
+  const Time began = Time::clock::now();
+  seals_paid_ = std::max(seals_paid_, began - kRunTimeForEachSealTime * kMostSavedSealTime);
+  seal(batch, {}, began + (began - seals_paid_) / kRunTimeForEachSealTime);
+  seals_paid_ += kRunTimeForEachSealTime * (Time::clock::now() - began);
+}
+
 // False if none is waiting.
 bool WriteListener::seal_for_a_worker() {
   std::unique_lock lock(mutex_);
@@ -161,7 +177,11 @@ bool WriteListener::seal_for_a_worker() {
                         stamp_of(one.first + '/' + instructions_.site.marker).has_value();
     return true;
   });
-  seal(batch, instructions_.site);
+  if (instructions_.mode == Mode::kDeferred) {
+    seal_in_spare_time(batch);
+  } else {
+    seal(batch, instructions_.site);
+  }
 
   lock.lock();
   heard_.add(batch);
@@ -186,7 +206,9 @@ Batch WriteListener::take() {
   read_pipe();
   ++stay_.edition;
   if (!stay_.spans.empty()) heard_.add(stay_);
+  if (!starts_.empty()) extend_visit();
   heard_.arrivals = arrivals_;
+  heard_.visits = visits_;
   heard_.is_last = stay_.is_over;
   return std::exchange(heard_, {});
 }

@@ -45,20 +45,24 @@ class WriteListener {
   };
 
   void follow_workers();
+  void extend_visit();
   void read_pipe();
   void hear(const write_notice::Page& page, const std::string& path);
   Worker* worker_of(std::size_t start);
   bool seal_for_a_worker();
+  void seal_in_spare_time(Batch& batch);
   Place place_of(const write_notice::Page& page) const;
 
   const Shape shape_;
   const Instructions& instructions_;
   const std::filesystem::path folder_;  // what is written outside it is passed over
   const Pipe pipe_ = make_pipe();
+  Time seals_paid_ = Time::min();  // the run time up to then has been spent. For `listen` alone
 
   mutable std::mutex mutex_;  // for the rest
   Stay stay_;
   Arrivals arrivals_;
+  Visits visits_;
   std::vector<Start> starts_;
   std::map<Rank, Worker> workers_;  // of the latest view
   std::string unread_;

@@ -51,8 +51,9 @@ void send_with_page(Message& message) {
   const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDWR);
   if (file < 0) return;
   Page& page = message.header.page;
-  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message) && page.wants_seals) {
-    ::syscall(SYS_pwrite64, file, &page.wants_seals, sizeof page.has_written,
+  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message)) {
+    page.has_written = 1;
+    ::syscall(SYS_pwrite64, file, &page.has_written, sizeof page.has_written,
               offsetof(Page, has_written));
   }
   ::close(file);

@@ -28,8 +28,7 @@ struct Page {
   std::array<std::uint64_t, kMostLevels> boundaries{};  // that each level has passed
 
   // See await_seal.
-  std::uint32_t wants_seals = 0;  // set by the agent
-  std::uint32_t has_written = 0;  // since the last seal
+  std::uint64_t has_written = 0;  // since the last seal
   std::uint32_t seals_asked = 0;
   std::uint32_t seals_made = 0;
 

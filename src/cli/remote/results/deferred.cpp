@@ -17,7 +17,12 @@ fs::path deferred_inboxes(const Order& order) {
 void move_deferred_notices(const Order& order, JobId job, const fs::path& inbox) {
   const auto files = results::posted_in(results::inbox_in(deferred_inboxes(order), job));
   if (files.empty()) return;
-  post_batch(inbox, results::read_batches(files));
+  results::Batch batch = results::read_batches(files);
+  fs::create_directories(inbox);
+  const results::ClockLead lead = results::clock_lead_at(inbox);
+  for (auto& [visitor, visit] : batch.visits)
+    visit = {visit.from + lead.least, visit.until + lead.most};
+  post_batch(inbox, batch);
   results::remove_batches(files);
 }
 

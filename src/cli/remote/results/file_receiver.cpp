@@ -18,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kLongestKeptName = 200;
 constexpr std::array kPreviewEndings{".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"};
 
 void require_inside(const fs::path& name) {
@@ -47,20 +46,6 @@ void remove_stale_link(const fs::path& folder, const fs::path& name, const FileP
   }
   ::unlink(link.c_str());  // another host's receiver may have been first
   if (fs::is_symlink(link)) throw std::runtime_error("cannot replace the link " + link.string());
-}
-
-// Gives the file a second name, made from `result`, so that its own is never empty.
-fs::path keep_aside(const fs::path& file, const fs::path& result, std::string_view why) {
-  const std::string name = result.filename().string().substr(0, kLongestKeptName);
-  for (unsigned number = 1;; ++number) {
-    fs::path aside = file.parent_path() / fmt::format(".polder-{}-{}-{}", why, number, name);
-    std::error_code error;
-    fs::create_hard_link(file, aside, error);
-    if (error && error != std::errc::file_exists) fs::copy_file(file, aside, error);
-    if (!error) return aside;
-    if (error != std::errc::file_exists)
-      throw std::system_error(error, "cannot keep " + file.string() + " before it is replaced");
-  }
 }
 
 // A rival that was written in place keeps the name: the program may have it open, and its seal may
@@ -153,9 +138,14 @@ PartReceipt FileReceiver::receive(const Offer& offer) {
   for (const Offer::Item& item : offer.items) require_inside(item.name);
   const LauncherManifest manifest(folder_, offer.job);
   PartReceipt receipt;
+  try {
+    if (offer.items.empty()) receipt.time = manifest.time();
+    manifest.enter_inbox(offer.arrivals);
+  } catch (const std::runtime_error& error) {
+    return {error.what()};
+  }
   for (const Offer::Item& item : offer.items) {
     try {
-      if (&item == &offer.items.front()) manifest.enter_inbox();
       if (wants(manifest, item)) receipt.wanted.insert(item.name);
     } catch (const std::runtime_error& error) {
       receipt.failure = error.what();
@@ -242,6 +232,7 @@ void FileReceiver::append(const FilePart& part) {
 void FileReceiver::install(const FilePart& part, const Version& version) {
   fs::last_write_time(draft_, std::chrono::file_clock::from_sys(part.modified));
   checked(::fsync(file_.get()), "cannot write " + (folder_ / part.name).string());
+  const FileStamp stamp = stamp_of(std::exchange(file_, {})).value_or(FileStamp());
   const LauncherManifest manifest(folder_, part.job);
   manifest.enter_inbox();
   manifest.change(part.name, [&](NameSlot& slot) {
@@ -252,12 +243,12 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
     const std::optional<Digest> dropped = make_room(slot);
     if (slot.file != version.digest) {
       remove_stale_previews(folder_, part.name, manifest);
-      slot.history.installed =
-          results::seal_of(stamp_of(file_).value_or(FileStamp()), version.digest);
+      slot.history.installed = results::seal_of(stamp, version.digest);
     }
-    rename_durably(draft_, slot.path);
+    replace(slot, draft_);
     slot.history.note_copy(version, dropped);
     slot.file = version.digest;
+    slot.stamp = stamp;
   });
 }
 

@@ -94,7 +94,10 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest) {
   }
   // So that a mark of completeness tends to follow the files that it speaks of.
   std::ranges::sort(due, {}, [](const auto* named) { return named->second.stamp.changed; });
-  Offer next{job_};
+  const std::optional<Arrivals> arrivals =
+      due.empty() ? Arrivals() : by_launchers_clock(manifest.arrivals);
+  if (!arrivals) return;
+  Offer next{job_, {}, *arrivals};
   for (const auto* named : due) {
     const auto& [name, entry] = *named;
     const Version version{manifest.folder, entry.serial, entry.place, entry.digest,
@@ -110,6 +113,20 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest) {
   if (!failure_.empty() || stays.stays.empty()) return;
   link_.send(std::move(stays));
   next_receipt();
+}
+
+// That clock is read before the one here, so a slow link can only make an arrival seem earlier.
+std::optional<Arrivals> FileSender::by_launchers_clock(Arrivals arrivals) {
+  if (arrivals.empty()) return arrivals;
+  if (!launchers_lead_) {
+    link_.send(Offer{job_});
+    const PartReceipt receipt = next_receipt();
+    if (!receipt.failure.empty()) return std::nullopt;
+    const Duration lead = clock_lead_at(manifest_.inbox()).most;
+    launchers_lead_ = receipt.time - (FileTime::clock::now() + lead);
+  }
+  for (auto& [visitor, time] : arrivals) time += *launchers_lead_;
+  return arrivals;
 }
 
 void FileSender::offer(const Offer& offer) {

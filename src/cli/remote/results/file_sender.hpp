@@ -36,6 +36,7 @@ class FileSender {
   };
 
   void send_since(std::uint64_t serial, const results::Manifest& manifest);
+  std::optional<results::Arrivals> by_launchers_clock(results::Arrivals arrivals);
   void offer(const Offer& offer);
   bool try_to_send(const Offer::Item& item);
   void send_part(FilePart part);
@@ -54,6 +55,7 @@ class FileSender {
   std::optional<DirectoryLock> turn_;
   std::deque<Unanswered> unanswered_;
   std::size_t unanswered_weight_ = 0;
+  std::optional<Duration> launchers_lead_;  // of its folder's clock, over this folder's
   std::string failure_;
 };
 

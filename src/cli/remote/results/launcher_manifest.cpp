@@ -20,6 +20,7 @@ using namespace results;
 // Each is a file that is read and written whole, under a lock of its own.
 constexpr std::uint64_t kBuckets = 4096;
 constexpr std::size_t kMostJobsOfAName = 4;
+constexpr unsigned kTries = 8;  // at a name that changes under each
 constexpr const char* kArrivalsFile = "arrivals";
 constexpr const char* kOwnHost = "this machine";
 
@@ -71,26 +72,49 @@ bool LauncherManifest::is_abandoned(std::uint64_t run) const {
 void LauncherManifest::change(const std::string& name,
                               const std::function<void(NameSlot&)>& change) const {
   const Descriptor lock = await_lock(names_, bucket_of(name));
+  for (unsigned tries = 0; tries < kTries; ++tries) {
+    try {
+      return try_change(name, change);
+    } catch (const Overtaken& overtaken) {
+      if (overtaken.strays.empty()) continue;
+      add_strays(name, overtaken.strays);
+      break;
+    }
+  }
+  throw std::runtime_error((folder_ / name).string() + " is still being written");
+}
+
+void LauncherManifest::add_strays(const std::string& name,
+                                  const std::vector<FoundFile>& strays) const {
+  try_change(name, [&](NameSlot& slot) {
+    for (const FoundFile& stray : strays) {
+      slot.history.leaders.push_back({.folder = Version::kStray,
+                                      .place = {.run = job_.run, .is_open_ended = true},
+                                      .digest = stray.file.value_or(Digest()),
+                                      .host = kOwnHost,
+                                      .kept_as = stray.path.filename(),
+                                      .run = job_.run});
+    }
+  });
+}
+
+void LauncherManifest::try_change(const std::string& name,
+                                  const std::function<void(NameSlot&)>& change) const {
   Bucket bucket = read_bucket(file_of(names_, bucket_of(name)));
   Name& known = bucket[name];
   const auto own = std::ranges::find(known.histories, job_.job, &History::job);
   const History before = own != known.histories.end() ? *own : History{job_.job};
-  NameSlot slot{folder_ / name, before};
-  std::optional<FileStamp> stamp = stamp_of(slot.path);
-  if (stamp && S_ISREG(stamp->mode)) {
-    slot.file = stamp->is_untouched_since(known.stamp)
-                    ? known.digest
-                    : digest_of_start(slot.path, stamp->size).value_or(Digest());
-    slot.stamp = *stamp;
-    slot.is_rewritten = !stamp->may_have_same_bytes(known.stamp) || slot.file != known.digest;
-  }
+  NameSlot slot{look_at(folder_ / name, known.stamp, known.digest), before};
+  slot.is_rewritten =
+      slot.file && (!slot.stamp.may_have_same_bytes(known.stamp) || slot.file != known.digest);
   for (Version& leader : slot.history.leaders) leader = discounted(leader);
   const std::optional<Digest> found = slot.file;
   change(slot);
   if (slot.history == before && slot.file == found) return;
 
-  if (slot.file != found) stamp = stamp_of(slot.path);
-  known.stamp = slot.file && stamp ? *stamp : FileStamp();
+  // A rename sets the time of change. Any other difference is another writer's.
+  const FileStamp now = stamp_of(slot.path).value_or(FileStamp());
+  known.stamp = slot.file != found && now.may_have_same_bytes(slot.stamp) ? now : slot.stamp;
   known.digest = slot.file.value_or(Digest());
   if (own != known.histories.end()) known.histories.erase(own);
   known.histories.insert(known.histories.begin(), std::move(slot.history));
@@ -118,10 +142,10 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
   if (winner && !winner->kept_as.empty() && slot.history.judge(slot.file) == Finding::kStale) {
     const std::string kept =
         std::exchange(std::ranges::find(slot.history.leaders, *winner)->kept_as, {});
-    if (fs::exists(slot.path.parent_path() / kept)) {
-      rename_durably(slot.path.parent_path() / kept, slot.path);
-      slot.file = winner->digest;
-      slot.history.installed = seal_of(stamp_of(slot.path).value_or(FileStamp()), winner->digest);
+    if (const std::optional<FileStamp> stamp = stamp_of(slot.path.parent_path() / kept)) {
+      replace(slot, slot.path.parent_path() / kept);
+      static_cast<FoundFile&>(slot) = {slot.path, winner->digest, *stamp};
+      slot.history.installed = seal_of(*stamp, winner->digest);
     }
   }
   if (winner && slot.file == winner->digest && slot.history.copied != slot.file)
@@ -147,11 +171,22 @@ std::vector<std::string> LauncherManifest::names() const {
 void LauncherManifest::adopt_unheard(NameSlot& slot, const Version& version) const {
   const History next = with(slot.history, version);
   if (!slot.file || slot.file == version.digest || !next.wants(version, slot.file)) return;
-  if (!slot.is_rewritten && next.judge(slot.file) != Finding::kEditedStale) return;
+  // Later arrivals may have become known since such a version was entered.
+  const auto is_open_ended = [&](const Version& leader) {
+    return leader.folder == Version::kInPlace && leader.digest == slot.file &&
+           leader.place.is_open_ended;
+  };
+  if (!slot.is_rewritten && !slot.is_open && next.judge(slot.file) != Finding::kEditedStale &&
+      (std::ranges::none_of(slot.history.leaders, is_open_ended) ||
+       std::ranges::any_of(next.leaders, is_open_ended))) {
+    return;
+  }
   Place place{.is_open_ended = true};
   for (const auto& [who, time] : load<Arrivals>(directory_ / kArrivalsFile).value_or(Arrivals())) {
     const auto& [run, view] = who;
-    if (time > slot.stamp.changed || run < version.place.run || is_abandoned(run)) continue;
+    const bool may_write_yet = slot.is_open && place.run == 0 && run == job_.run;
+    if (time > slot.stamp.changed && !may_write_yet) continue;
+    if (run < version.place.run || is_abandoned(run)) continue;
     place.run = version.place.run;  // it may be an edit too, so it does not win by a later run
     if (run > place.run) place.views.clear();
     if (run == place.run) place.views[view.first] = view.second;
@@ -175,22 +210,28 @@ void LauncherManifest::add_in_place(const std::string& name, const Notice& notic
       version.digest = {};  // a copy has come between the write and its notice
     } else {
       version.place.is_open_ended =
-          notice.left ? notice.left->is_file() && !slot.stamp.may_have_same_bytes(*notice.left)
-                      : !is_sealed_by(slot.path, slot.stamp, version.digest, notice.seals);
+          (notice.left && notice.left->is_file() &&
+           !slot.stamp.may_have_same_bytes(*notice.left)) ||
+          !is_sealed_by(slot.path, slot.stamp, version.digest, notice.seals);
     }
     add(slot, version);
   });
 }
 
-void LauncherManifest::enter_inbox() const {
+void LauncherManifest::enter_inbox(const Arrivals& arrivals) const {
   const fs::path inbox = inbox_in(jobs_in(folder_), job_.job);
-  if (posted_in(inbox).empty()) return;
+  if (arrivals.empty() && posted_in(inbox).empty()) return;
   const Descriptor lock = await_lock(names_, kBuckets);
   const std::vector<fs::path> files = posted_in(inbox);
   Batch batch = read_batches(files);
   const Arrivals known = load<Arrivals>(directory_ / kArrivalsFile).value_or(Arrivals());
-  batch.add(Batch{.arrivals = known});
-  if (batch.arrivals != known) store(directory_ / kArrivalsFile, batch.arrivals);
+  add_arrivals(batch.arrivals, known);
+  add_arrivals(batch.arrivals, arrivals);
+  add_arrivals(batch.arrivals, batch.visits);
+  if (batch.arrivals != known) {
+    create_directories_durably(directory_);
+    store(directory_ / kArrivalsFile, batch.arrivals);
+  }
   const fs::path top = fs::canonical(folder_);
   for (const auto& [path, notice] : batch.notices) {
     if (!lies_in(path, top)) continue;
@@ -201,6 +242,12 @@ void LauncherManifest::enter_inbox() const {
   }
   for (const auto& [machine, stay] : batch.stays) add(stay);
   remove_batches(files);
+}
+
+FileTime LauncherManifest::time() const {
+  create_directories_durably(names_);
+  const FileTime now = FileTime::clock::now();
+  return now + clock_lead_at(names_).least;
 }
 
 // With no sync: a stay that is lost only makes its host owe again.

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cli/remote/results/history.hpp"
+#include "cli/remote/results/replacement.hpp"
 
 namespace polder::remote {
 
@@ -17,12 +18,9 @@ struct JobRun {
 };
 
 // A name, while nobody else can change its history or copy a file to it.
-struct NameSlot {
-  std::filesystem::path path;
+struct NameSlot : FoundFile {
   History history;
-  std::optional<Digest> file;  // of what is there
-  FileStamp stamp;             // as it was found
-  bool is_rewritten = false;   // since any job last noted it
+  bool is_rewritten = false;  // since any job last noted it
 };
 
 class LauncherManifest {
@@ -32,7 +30,8 @@ class LauncherManifest {
   static std::filesystem::path jobs_in(const std::filesystem::path& folder);
   const std::filesystem::path& directory() const { return directory_; }
 
-  // Keeps what `change` makes of the slot, which must say what it leaves under the name.
+  // Keeps what `change` makes of the slot, which must say what it leaves under the name. If it
+  // throws Overtaken, it is called again after a fresh look.
   void change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
   void add(NameSlot& slot, const Version& version) const;
   History with(History history, const Version& version) const;  // as `add` would leave it
@@ -45,7 +44,8 @@ class LauncherManifest {
   std::vector<std::string> names() const;
 
   // What the hosts that share the folder have written.
-  void enter_inbox() const;
+  void enter_inbox(const results::Arrivals& arrivals = {}) const;
+  FileTime time() const;  // no later write in the folder gets an earlier stamp
 
   void add(const results::Stay& stay) const;
   std::vector<results::Stay> stays() const;
@@ -54,6 +54,8 @@ class LauncherManifest {
   bool is_abandoned(std::uint64_t run) const;
 
  private:
+  void try_change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
+  void add_strays(const std::string& name, const std::vector<FoundFile>& strays) const;
   Version discounted(Version version) const;
   void add_in_place(const std::string& name, const results::Notice& notice) const;
 

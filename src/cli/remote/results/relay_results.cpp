@@ -1,7 +1,5 @@
 #include "cli/remote/results/relay_results.hpp"
 
-#include <fcntl.h>
-
 #include "agent/results/books.hpp"
 #include "agent/results/request_file.hpp"
 #include "cli/remote/results/deferred.hpp"
@@ -16,13 +14,6 @@ using Mode = results::Instructions::Mode;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kSendingLookGap = 1ms;
 constexpr Duration kSignGap = 100ms;  // between signs of life
-
-// As in Instructions, by touching a file.
-Duration clock_lead_at(const fs::path& marker) {
-  ::utimensat(AT_FDCWD, marker.c_str(), nullptr, 0);  // an older stamp errs on the safe side
-  const FileTime touched = fresh_stamp_of(marker).value_or(FileStamp()).changed;
-  return touched - FileTime::clock::now() - tick_of(touched);
-}
 
 }  // namespace
 
@@ -55,7 +46,8 @@ void RelayResults::instruct(const fs::path& disk) const {
                                      LauncherManifest::jobs_in(order_.collect)};
   if (order_.collect.empty()) instructions = {Mode::kDeferred, {}, deferred_inboxes(order_)};
   if (instructions.mode == Mode::kShared)
-    instructions.clock_lead = clock_lead_at(fs::path(order_.collect) / order_.marker);
+    instructions.clock_lead =
+        results::clock_lead_at(fs::path(order_.collect) / order_.marker).least;
   leave_instructions(disk, instructions);
 }
 

@@ -24,7 +24,10 @@ struct Offer {
 
   JobRun job;
   std::vector<Item> items;
-  POLDER_FIELDS(job, items)
+  // Of runs without `--collect`, by the clock of the launcher's folder. Any other host of such a
+  // run may have shared that folder, and need not have come back to say so.
+  results::Arrivals arrivals;
+  POLDER_FIELDS(job, items, arrivals)
 };
 
 struct FilePart {
@@ -50,7 +53,9 @@ struct Stays {
 struct PartReceipt {
   std::string failure;  // empty for none
   std::set<std::string> wanted;
-  POLDER_FIELDS(failure, wanted)
+  FileTime
+      time;  // for an empty offer: no later write in the launcher's folder has an earlier stamp
+  POLDER_FIELDS(failure, wanted, time)
 };
 
 // The job is for a relay whose agent has not come to know it.

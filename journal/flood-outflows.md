@@ -102,8 +102,25 @@ One trial still ran: a torrent at 1 in 50, whose pond of 8 cells spilled over th
 
 The search is shared among the workers, and runs only when a forecast begins. So no later rule can strand a save.
 
+### Following the water
+
+That rule looked only at the lowest valley, and compared it with the lowest outflow, reachable or not. A second river that ended higher ran with status 0, as did an outflow on the wrong whole edge.
+So we built the option that we had put aside. `input/watercourse.cpp` floods from a source, always at the lowest cell of the shore, and reads tiles of 64 cells as it comes to them. The highest cell that water has yet to pass is its pond's level.
+A valley's floor is found by the same flood. Rain is followed from its middle. With its inflows of one cell each, Carlisle loads, is checked and takes a step in 0.45 s.
+
+The hard part is that many ponds touch a wall and are meant. The pond above a weir in a flume is a dammed river that has been turned by a right angle.
+
+| what tells them apart | verdict |
+|---|---|
+| the ground falls toward the wall nearby | On paper: a lowland river's fall over 32 cells is lost in its pools |
+| the walls' net thrust on the pond points upstream | On paper: it averages noise out, but misses a river that leaves by the edge where it came in |
+| **the wall is in the pond's far half, below the source, and no wall faces it in the pond's lower half** | It takes no length or slope, and passes flumes with oblique weirs |
+
+The first version refused over a third of the seeds of `balance-open`, whose hills make ponds along a wall, and a test's terrain of random heights. A valley's floor is short near an outflow, so a pit counted there.
+A pond must now be 32 cells long, and its rise and the fall to it must be twice the hollows within 16 cells. Then none was refused of 250 seeds of that case, or of 100 each of four other rough terrains.
+
 ## What is left
 
 - 512 cells of 1 m do not show a lowland river's fall. The run prints the slope that it takes, and the manual says when to state one.
-- A river that ends at NODATA where no edge sees it, or above another river's outflow, is still dammed. So is one whose outflow is the wrong whole edge of a whole grid.
+- A higher valley with no inflow of its own is not followed, unless a rain's middle drains to it. To follow all rain, the workers would have to flood the whole terrain together.
 - Ties among equal heights are broken by the order of the cells, so a mirrored terrain can have a slightly different slope.

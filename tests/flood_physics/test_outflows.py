@@ -342,6 +342,62 @@ def test_neither_a_pier_in_a_deep_pool_nor_an_islet_is_a_rivers_end(lab):
     assert stated_slopes(lab.run(grid, terrain=bed, manning=0.03, duration=1, outflow=[EAST]))
 
 
+def two_valleys(slope, ridge, bumps=0):
+    """Both fall to the east. The northern one ends 1 m higher, and has no outflow."""
+    grid = Grid(120, 41, 10)
+    aside = np.minimum(abs(grid.y - 105), abs(grid.y - 305))
+    bed = 20 - slope * grid.x + (grid.y > 205) + np.where(aside > 40, ridge, 0)
+    return grid, dict(
+        terrain=bed + noise(bed, bumps),
+        manning=0.03,
+        duration=1,
+        inflow=[dict(x=25, y=y, discharge=20) for y in (105, 305)],
+        outflow=[dict(box=[1190, 50, 1200, 160])],
+    )
+
+
+@pytest.mark.parametrize("bumps", [0, 0.1])
+@pytest.mark.parametrize("slope, ridge", [(5e-4, 1), (0.002, 30), (0.01, 8), (0.002, np.nan)])
+def test_a_second_river_needs_an_outflow_too(lab, slope, ridge, bumps):
+    grid, scenario = two_valleys(slope, ridge, bumps)
+    x, y = re.findall(r"x = (\S+), y = (\S+), ends at", lab.refusal(grid, **scenario))[0]
+    assert float(x) > 1000 and abs(float(y) - 305) <= 40
+    assert stated_slopes(lab.run(grid, **scenario | dict(inflow=scenario["inflow"][:1])))
+    assert stated_slopes(lab.run(grid, **scenario | dict(outflow=[EAST])))
+
+
+@pytest.mark.parametrize("edge, sides", [("north", 0.02), ("west", 0.02), ("west", 0)])
+@pytest.mark.parametrize(
+    "water", [dict(inflow=[dict(box=[0, 100, 10, 200], discharge=20)]), dict(rain=[dict(rate=9)])]
+)
+def test_an_outflow_on_the_wrong_edge_is_refused(lab, edge, sides, water):
+    grid = Grid(80, 30, 10)
+    bed = 20 - 0.002 * grid.x + sides * abs(grid.y - 150) + noise(grid.x, 0.02)
+    scenario = dict(terrain=bed, manning=0.03, duration=1, outflow=[dict(edge=edge)])
+    assert "rim, at x = 795" in lab.refusal(grid, **scenario, **water)
+
+
+@pytest.mark.parametrize("slope", [0, 0.001, 0.004])
+@pytest.mark.parametrize("sides, degrees", [(0, 0), (0, 30), (0.005, 0), (0.05, 0)])
+def test_the_pond_above_a_weir_may_reach_the_walls_beside_and_behind_it(lab, slope, sides, degrees):
+    grid = Grid(150, 30, 10)
+    weir = abs(grid.axes(np.radians(degrees), (1100, 150))[0]) < 20
+    bed = 20 - slope * grid.x + sides * abs(grid.y - 150) + 3 * weir + noise(grid.x, 0.02)
+    inflow = [dict(x=105, y=195, discharge=20)]
+    out = lab.run(grid, terrain=bed, manning=0.03, duration=1, inflow=inflow, outflow=[EAST])
+    assert stated_slopes(out)
+
+
+@pytest.mark.parametrize("draw", range(5))
+def test_rough_level_ground_has_no_valley(lab, draw):
+    grid = Grid(70, 50, 10)
+    bed = np.random.default_rng(draw).random(grid.x.shape)
+    water = dict(inflow=[dict(x=205, y=205, discharge=2)], rain=[dict(rate=9)])
+    assert stated_slopes(
+        lab.run(grid, terrain=bed, manning=0.03, duration=1, outflow=[EAST], **water)
+    )
+
+
 def test_outflows_have_the_same_bits_on_a_cluster(lab, start_job):
     """The grid spans two squares of slopes, and the cuts cross each kind of outflow."""
     grid = Grid(600, 48, 5)

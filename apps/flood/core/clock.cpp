@@ -136,7 +136,7 @@ void Clock::follow(const Problem& problem) {
 Tick Clock::next(const Problem& problem) {
   Tick tick = problem.time_step ? next_given(problem) : next_chosen(problem);
   now_.time = tick.ends_report ? report_time(problem, now_.next_report++) : tick.end();
-  ++now_.steps;
+  tick.number = now_.steps++;
   longest_taken_ = std::max(longest_taken_, tick.length);
   tick.is_sounded = awaits_review();
   tick.deep = deep_water(problem);

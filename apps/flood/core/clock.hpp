@@ -17,6 +17,7 @@ struct Tick {
   bool ends_report = false;
   bool is_sounded = false;  // the review that follows needs the Soundings of its new depths
   scheme::DeepWater deep;
+  Index number = 0;  // of the steps before it
 
   double end() const { return start + length; }
 };

@@ -5,14 +5,12 @@
 #include "core/river_slopes.hpp"
 #include "input/refuse.hpp"
 #include "input/river_ends.hpp"
+#include "input/watercourse.hpp"
 
 namespace flood {
 namespace {
 
 using Shared = std::shared_ptr<const Scenario>;
-
-// A river may have to rise so far to leave. Surveys are no more exact.
-constexpr double kHarmlessRise = 0.1;  // m
 
 // No rating starts this far above its river's bed.
 constexpr double kHighestRatingStart = 50;  // m
@@ -87,31 +85,38 @@ Requirement usable(const Shared& scenario, std::size_t number, const std::string
   return requirement;
 }
 
+void check_rise(const Scenario& scenario, const Finding& valley, double rise,
+                const std::string& place) {
+  if (rise <= kHarmlessRise) return;
+  const Placement& map = scenario.placement;
+  constexpr double kHalfBox = 5;  // cells
+  const auto row = static_cast<double>(valley.row);
+  const auto column = static_cast<double>(valley.column);
+  refuse(place,
+         "a valley on the terrain's rim, at {}, ends at NODATA or a closed edge, which is a wall. "
+         "Water {} leave by this outflow or any other. If a river leaves there, give it an outflow "
+         "that spans the valley, such as box = [{:.10g}, {:.10g}, {:.10g}, {:.10g}]. If the wall "
+         "is meant, add this line to the outflow: spillway = true",
+         position(scenario, valley),
+         rise < kWall ? fmt::format("would rise there by {:.3g} m before it could", rise)
+                      : "that gathers there could never",
+         map.x(column - kHalfBox), map.y(row + kHalfBox + 1), map.x(column + kHalfBox + 1),
+         map.y(row - kHalfBox));
+}
+
 Requirement no_dammed_river(const Shared& scenario, const std::string& place) {
-  const auto check = [=](std::span<const Finding> lowest) {
-    const Finding& way_out = lowest[0];
-    const Finding& valley = lowest[1];
-    const double rise = way_out.value - valley.value;
-    if (rise <= kHarmlessRise) return;
-    const bool is_full_lake = initial_surface(scenario->problem, valley) + kHarmlessRise >=
-                              initial_surface(scenario->problem, way_out);
-    if (is_full_lake) return;
-    const Placement& map = scenario->placement;
-    constexpr double kHalfBox = 5;  // cells
-    const auto row = static_cast<double>(valley.row);
-    const auto column = static_cast<double>(valley.column);
-    refuse(place,
-           "the lowest valley on the terrain's rim, at {}, ends at NODATA or a closed edge, which "
-           "is a wall. Water "
-           "would rise there by {:.3g} m before it could leave by this outflow or any other. If a "
-           "river leaves there, give "
-           "it an outflow that spans the valley, such as box = [{:.10g}, {:.10g}, {:.10g}, "
-           "{:.10g}]. If the wall is meant, add this line to the outflow: spillway = true",
-           position(*scenario, valley), rise, map.x(column - kHalfBox), map.y(row + kHalfBox + 1),
-           map.x(column + kHalfBox + 1), map.y(row - kHalfBox));
+  const auto check = [=](std::span<const Finding> least) {
+    const Finding& way_out = least[0];
+    const Finding& valley = least[1];
+    const Finding& dam = least[2];
+    if (valley.exists() && initial_surface(scenario->problem, valley) + kHarmlessRise <
+                               initial_surface(scenario->problem, way_out))
+      check_rise(*scenario, valley, way_out.value - valley.value, place);
+    check_rise(*scenario, dam, -dam.value, place);
   };
   return {{[=](const Window& cells) { return lowest_way_out(scenario->problem, cells); },
-           [=](const Window& cells) { return lowest_valley_on_rim(scenario->problem, cells); }},
+           [=](const Window& cells) { return lowest_valley_on_rim(scenario->problem, cells); },
+           [=](const Window& cells) { return worst_dam_below_sources(scenario->problem, cells); }},
           check};
 }
 

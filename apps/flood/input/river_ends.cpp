@@ -1,12 +1,11 @@
 #include "input/river_ends.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
-#include <queue>
 #include <utility>
 
-#include "core/ground.hpp"
-#include "core/outlets.hpp"
+#include "input/watercourse.hpp"
 
 namespace flood {
 namespace {
@@ -15,27 +14,15 @@ namespace {
 constexpr Index kValleyLength = 64;
 constexpr std::size_t kLeastValleyLength = 4;  // anything shorter is the bed's roughness
 constexpr Index kRimStretch = 16;              // only the lowest place in each is looked at
+constexpr Index kThickestBuilding = 512;
 
-std::vector<float> values_of(const Field& field, const Window& window) {
-  std::vector<float> values(window.size());
-  if (!values.empty()) field(window, values);
-  return values;
+Index distance(const Finding& one, const Finding& other) {
+  return std::max(std::abs(one.row - other.row), std::abs(one.column - other.column));
 }
 
-template <class Action>
-void for_each_way_out(const Problem& problem, const Window& cells, Action action) {
-  for (const Outlet& outlet : find_outlets(problem, cells))
-    action(Finding{outlet.bed, outlet.row, outlet.column});
-  for (const Level& level : problem.levels) {
-    const Window window = level.edge ? cells_on(*level.edge, problem.grid()) & cells : cells;
-    const std::vector<float> bed = values_of(problem.bed, window);
-    const std::vector<float> mask =
-        level.edge ? std::vector<float>() : values_of(level.mask, window);
-    for_each_cell(window, [&, at = std::size_t{0}](Index row, Index column) mutable {
-      if (level.edge || mask[at] != 0) action(Finding{bed[at], row, column});
-      ++at;
-    });
-  }
+Index to_far_side(const Finding& cell, const Window& window) {
+  return std::max(distance(cell, {0, window.top, window.left}),
+                  distance(cell, {0, window.bottom - 1, window.right - 1}));
 }
 
 // The first ground when one looks inward from each of these cells on an edge.
@@ -72,37 +59,20 @@ std::vector<Finding> rim_seen_from(const Problem& problem, Edge edge, const Wind
 // up a valley, but not once it has spilled from a pit. So the rise over the farther half of its
 // length is carried back to the cell. An islet has no floor.
 Finding valley_floor(const Problem& problem, const Finding& end) {
-  const Window near = Window{end.row, end.column, end.row + 1, end.column + 1}.grown(kValleyLength);
-  std::vector<float> heights(near.size(), kWall);
-  const Plane<float> unreached{heights.data(), near};
-  read_bed(problem, unreached.part(problem.grid()));
-  std::vector<char> marks(near.size());
-  const Plane<char> is_way_out{marks.data(), near};
-  for_each_way_out(problem, near & problem.grid(),
-                   [&](const Finding& cell) { *is_way_out.at(cell.row, cell.column) = 1; });
-
-  std::priority_queue<Finding, std::vector<Finding>, std::greater<>> shore;
-  const auto reach = [&](Index row, Index column) {
-    const float height = std::exchange(*unreached.at(row, column), kWall);
-    if (height < kWall) shore.push({height, row, column});
-  };
+  Spill spill(problem, end);
   std::vector<double> levels;  // at which the pond first had each length
   double level = end.value;
-  for (reach(end.row, end.column); !shore.empty();) {
-    const Finding cell = shore.top();
-    shore.pop();
+  for (Finding cell = spill.next(); cell.exists(); cell = spill.next()) {
     level = std::max(level, cell.value);
-    const Index length = std::max(std::abs(cell.row - end.row), std::abs(cell.column - end.column));
+    const Index length = distance(cell, end);
     if (length == std::ssize(levels)) levels.push_back(level);
-    if (length == kValleyLength || *is_way_out.at(cell.row, cell.column) != 0) {
+    if (length == kValleyLength || spill.exit_at(cell) != Spill::Exit::kNone) {
       // Level ground between the pond and its way out adds nothing to the valley's length.
       if (length < kValleyLength && cell.value == level) std::erase(levels, level);
       const std::size_t half = std::max(levels.size() / 2, kLeastValleyLength);
       const double rise = half < levels.size() ? level - levels[half] : 0;
       return {std::max(end.value, level - 2 * rise), end.row, end.column};
     }
-    for (const Edge side : kEdges)
-      reach(cell.row + rows_toward(side), cell.column + columns_toward(side));
   }
   return {};
 }
@@ -123,12 +93,119 @@ std::vector<std::vector<Finding>> rim_stretches(const Problem& problem, const Wi
   return stretches;
 }
 
+// Where water is followed from: each inflow's cells, and the middle of each rain.
+std::vector<std::vector<Window>> sources_of(const Problem& problem) {
+  std::vector<std::vector<Window>> sources;
+  const auto add_middle = [&](const Window& cells) {
+    const std::vector middle{Window{0, 0, 1, 1}.shifted(std::midpoint(cells.top, cells.bottom),
+                                                        std::midpoint(cells.left, cells.right))};
+    if (std::ranges::count(sources, middle) == 0) sources.push_back(middle);
+  };
+  for (const Rain& rain : problem.rains) add_middle(rain.cells);
+  for (const RainGrid& rain : problem.rain_grids) add_middle(rain.cells);
+  for (const Inflow& inflow : problem.inflows) sources.push_back(inflow.cells);
+  return sources;
+}
+
+Finding lowest_of(const Problem& problem, std::span<const Window> windows) {
+  Finding lowest;
+  for (const Window& window : windows) {
+    for (const Window& band : bands_of(window)) {
+      const std::vector<float> bed = values_of(problem.bed, band);
+      for_each_cell(band, [&, at = bed.begin()](Index row, Index column) mutable {
+        lowest = std::min(lowest, {*at++, row, column});
+      });
+    }
+  }
+  return lowest;
+}
+
+bool has_rim_on(Edge side, const Finding& cell, const Problem& problem, Spill& spill) {
+  for (Index away = 1; away <= kThickestBuilding; ++away) {
+    const Index row = cell.row + away * rows_toward(side);
+    const Index column = cell.column + away * columns_toward(side);
+    if (!problem.grid().contains(row, column)) break;
+    if (!spill.is_wall(row, column)) return false;
+  }
+  return true;
+}
+
+// Rivers also enter at the rim, and a pond may reach back to there. So this is whether a cell lies
+// in the half of its pond that is nearer to the closest inflow.
+bool is_upstream(const Finding& cell, const Window& pond, const Problem& problem) {
+  std::optional<Finding> closest;
+  for (const Inflow& inflow : problem.inflows) {
+    for (const Window& cells : inflow.cells) {
+      const Finding near{0, std::clamp(cell.row, cells.top, cells.bottom - 1),
+                         std::clamp(cell.column, cells.left, cells.right - 1)};
+      if (!closest || distance(near, cell) < distance(*closest, cell)) closest = near;
+    }
+  }
+  return closest && 2 * distance(*closest, cell) < to_far_side(*closest, pond);
+}
+
+// The deepest hollow that a pond spills into, as it grows from this cell to a length of 16 cells.
+double roughness_around(const Problem& problem, const Finding& end) {
+  Spill spill(problem, end);
+  double level = end.value;
+  double deepest = 0;
+  for (Finding cell = spill.next(); cell.exists() && distance(cell, end) < kValleyLength / 4;
+       cell = spill.next()) {
+    level = std::max(level, cell.value);
+    deepest = std::max(deepest, level - cell.value);
+  }
+  return deepest;
+}
+
+// The cells at which a river that has come down from `source` runs into the rim, within a pond.
+// Walls that face each other in the pond's depths are the banks of a flume, as above a weir.
+std::vector<Finding> dead_ends(const Problem& problem, Spill& spill, const Finding& source,
+                               const Pond& pond) {
+  Window bounds;
+  for (const Finding& cell : pond.cells)
+    bounds = bounds | Window{0, 0, 1, 1}.shifted(cell.row, cell.column);
+  const auto lowest_at = [&](Edge side) {
+    const auto found = std::ranges::find_if(pond.cells, [&](const Finding& cell) {
+      return has_rim_on(side, cell, problem, spill) && !is_upstream(cell, bounds, problem);
+    });
+    return found == pond.cells.end() ? Finding() : *found;
+  };
+  std::vector<Finding> ends;
+  for (const auto& [one, other] :
+       {std::pair(Edge::kNorth, Edge::kSouth), std::pair(Edge::kWest, Edge::kEast)}) {
+    const auto [end, facing] = std::minmax({lowest_at(one), lowest_at(other)});
+    const double depth = std::min(pond.level, source.value) - end.value;
+    const bool is_flume = facing.value < end.value + depth / 2;
+    const bool is_pit = to_far_side(end, bounds) < kValleyLength / 2;
+    if (depth > kHarmlessRise && !is_flume && !is_pit) ends.push_back(end);
+  }
+  return ends;
+}
+
 }  // namespace
 
-Finding lowest_way_out(const Problem& problem, const Window& cells) {
-  Finding lowest;
-  for_each_way_out(problem, cells, [&](const Finding& cell) { lowest = std::min(lowest, cell); });
-  return lowest;
+Finding worst_dam_below_sources(const Problem& problem, const Window& cells) {
+  Finding worst;
+  for (const std::vector<Window>& windows : sources_of(problem)) {
+    if (!cells.contains(windows[0].top, windows[0].left)) continue;
+    const Finding source = lowest_of(problem, windows);
+    Spill spill(problem, source);
+    for (const Pond& pond : ponds_on_course(spill)) {
+      const Finding& lowest = pond.cells[0];
+      if (std::isinf(pond.level)) {
+        if (lowest.value + kHarmlessRise < source.value)
+          worst = std::min(worst, {-kWall, lowest.row, lowest.column});
+        continue;
+      }
+      for (const Finding& end : dead_ends(problem, spill, source, pond)) {
+        if (initial_surface(problem, end) + kHarmlessRise >= pond.level) continue;
+        const double rise = pond.level - valley_floor(problem, end).value;
+        if (std::min(rise, source.value - end.value) > 2 * roughness_around(problem, end))
+          worst = std::min(worst, {-rise, end.row, end.column});
+      }
+    }
+  }
+  return worst;
 }
 
 Finding lowest_valley_on_rim(const Problem& problem, const Window& cells) {

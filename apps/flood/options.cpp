@@ -24,6 +24,14 @@ bool lies_in(const std::filesystem::path& input, const std::filesystem::path& ou
                     no_such_folder);
 }
 
+Setting setting_of(const std::string& text) {
+  const std::size_t sign = text.find('=');
+  if (sign == std::string::npos)
+    throw InputError(fmt::format("--set {}: write KEY=VALUE, with no spaces", text));
+  return {CLI::detail::trim_copy(text.substr(0, sign)),
+          CLI::detail::trim_copy(text.substr(sign + 1)), "--set " + text};
+}
+
 }  // namespace
 
 std::optional<Options> parse_options(int argc, char** argv) {
@@ -34,6 +42,11 @@ std::optional<Options> parse_options(int argc, char** argv) {
   app.add_option("--repeat", options.repeat,
                  "An earlier run's forcing_used.csv, to get its bits again")
       ->type_name("FILE")
+      ->needs(scenario);
+  std::vector<std::string> settings;
+  app.add_option("--set", settings, "A value in place of the scenario's, as inflow.1.factor=1.2")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false)
       ->needs(scenario);
   // It saves about 7 bytes of disk a cell, but leaves no state for a hot start. It is for trials on
   // machines whose disks cannot hold the rasters: see journal/flood-loading.md.
@@ -70,13 +83,14 @@ std::optional<Options> parse_options(int argc, char** argv) {
   if (options.scenario.empty() && options.synthetic.empty()) {
     throw InputError("give a scenario file and --out DIR, or --synthetic wet|basin");
   }
+  for (const std::string& text : settings) options.settings.push_back(setting_of(text));
   return options;
 }
 
 Scenario set_up(const Options& options) {
   if (!options.instruction_set.empty()) kernel::use_instruction_set(options.instruction_set);
   if (!options.scenario.empty()) {
-    Scenario scenario = gis().read_scenario(options.scenario, options.repeat);
+    Scenario scenario = gis().read_scenario({options.scenario, options.repeat, options.settings});
     for (const auto& input : {scenario.initial_state, options.repeat}) {
       if (lies_in(input, options.out)) refuse_to_replace(input);
     }

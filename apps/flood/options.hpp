@@ -16,6 +16,7 @@ struct Options {
   std::uint64_t seed = 0;
   std::filesystem::path out;     // empty if no results are wanted
   std::filesystem::path repeat;  // an earlier run's record of its forcing, or empty
+  std::vector<Setting> settings;
   bool no_rasters = false;
   std::optional<Index> exchange_every;
   std::string instruction_set;  // empty for the widest

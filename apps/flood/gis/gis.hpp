@@ -11,7 +11,7 @@ namespace flood {
 // All of input/ and output/. They need GDAL, which takes longer to load than a worker takes to
 // recover, so they live in a module that a synthetic run without results never opens.
 struct Gis {
-  Scenario (*read_scenario)(const std::filesystem::path& file, const std::filesystem::path& record);
+  Scenario (*read_scenario)(const ScenarioSource& source);
 
   // Call it before the forecast, so that a folder which cannot be written fails at once.
   void (*prepare_folder)(const std::filesystem::path& folder);

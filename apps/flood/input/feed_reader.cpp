@@ -30,6 +30,19 @@ Series checked(Series series, const Quantity& quantity, const std::string& place
   return series;
 }
 
+// A feed gives its rows so, and the record of a run has them so.
+Series adjusted(Series series, const Adjustment& adjustment, const Quantity& quantity,
+                const std::string& place) {
+  if (adjustment.changes_nothing()) return series;
+  for (double& value : series.values) {
+    value = &quantity == &kLevel ? adjustment(value) : adjustment.from_zero(value);
+    if (&quantity == &kLevel ? !is_height(value) : &quantity == &kRainRate && value > kHeaviestRain)
+      refuse(place, "with its factor and offset, the {} would reach {:.6g} {}. Make them smaller.",
+             quantity.name, value, quantity.measure.unit);
+  }
+  return series;
+}
+
 // A file that another program may be writing. It is no input of the job, which would hold on to its
 // first version: the run observes it.
 class LiveSeries {
@@ -122,13 +135,17 @@ FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const
        [duration = problem.duration](double, double) { return Series::constant(duration); }});
 }
 
-Series FeedReader::series(const Section& section, const Quantity& quantity) {
+Series FeedReader::series(const Section& section, const Quantity& quantity,
+                          const Adjustment& adjustment) {
+  const auto adjust = [adjustment, &quantity, place = section.place()](Series series) {
+    return adjusted(std::move(series), adjustment, quantity, place);
+  };
   const std::string_view key = quantity.key;
   Feed feed{.per_unit = &quantity == &kRainRate ? kRateInMetresPerSecond : 1,
             .datum = &quantity == &kLevel ? datum_ : 0};
   if (!section.names_file(key)) {
     return feed.for_model(
-        checked(Series::constant(section.number(key)), quantity, section.place(key)));
+        adjust(checked(Series::constant(section.number(key)), quantity, section.place(key))));
   }
   const SeriesFile file = series_file(section, quantity, top_, !record_.empty());
   if (is_live_.try_emplace(fs::path(file.path).lexically_normal(), file.is_live).first->second !=
@@ -140,12 +157,14 @@ Series FeedReader::series(const Section& section, const Quantity& quantity) {
   feed.name = file.as_written;
   Series series{{0}, {0}, quantity.between};
   if (file.is_live) {
-    feed.read = LiveSeries(file, quantity, problem_.start_time);
+    feed.read = [adjust, live = LiveSeries(file, quantity, problem_.start_time)](
+                    double now, double duration) mutable { return adjust(live(now, duration)); };
     feed.is_live = true;
   } else if (record_.empty()) {
     polder::declare_input(file.path);
     series = checked(read_series(file, quantity, problem_.duration, problem_.start_time), quantity,
                      section.place(key));
+    series = adjust(std::move(series));
     feed.read = [series](double, double) { return series; };
     series = feed.for_model(std::move(series));
   }

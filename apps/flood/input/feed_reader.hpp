@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "core/problem.hpp"
+#include "input/adjustment.hpp"
 #include "input/section.hpp"
 #include "input/series_file.hpp"
 #include "input/statements.hpp"
@@ -21,7 +22,8 @@ class FeedReader {
              const std::filesystem::path& record, Statements& statements);
 
   // In the model's units. A live or recorded one is zero until the run has looked at its feeds.
-  Series series(const Section& section, const Quantity& quantity);
+  Series series(const Section& section, const Quantity& quantity,
+                const Adjustment& adjustment = {});
 
   std::size_t add(Feed feed);  // returns its number
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <filesystem>
+#include <numeric>
 #include <regex>
 
 #include "input/classic_netcdf.hpp"
@@ -151,6 +152,28 @@ OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
          named, file.stating(R"(crs = "EPSG:CODE")"));
 }
 
+bool counts_members(const GDALDimension& dimension) {
+  static const std::regex names("reali[sz]ation|number|(ens(emble)?_?)?(member|mem)?s?",
+                                std::regex::icase);
+  const Array variable = dimension.GetIndexingVariable();
+  return std::regex_match(dimension.GetName(), names) ||
+         (variable && attribute(*variable, "standard_name") == "realization");
+}
+
+// Members that the file does not number count from 0.
+Index place_of_member(const GDALDimension& dimension, const RasterFile& file) {
+  const Array variable = dimension.GetIndexingVariable();
+  std::vector<double> numbers(dimension.GetSize());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  if (variable && variable->GetDataType().GetClass() == GEDTC_NUMERIC)
+    numbers = numbers_of(*variable);
+  if (std::ranges::count(numbers, *file.member) != 1) {
+    refuse(file.path, "it has no one member {}. Its members are {:.300}.", *file.member,
+           fmt::to_string(fmt::join(numbers, ", ")));
+  }
+  return std::ranges::find(numbers, *file.member) - numbers.begin();
+}
+
 void refuse_zarr_3(const fs::path& store) {
   if (!fs::exists(store / "zarr.json")) return;
   refuse(store.string(),
@@ -168,7 +191,9 @@ bool holds_labelled_arrays(const std::string& path) {
 }
 
 LabelledArray::LabelledArray(const RasterFile& file)
-    : path_(file.path), store_((fs::absolute(file.path) / "").lexically_normal().parent_path()) {
+    : path_(file.path),
+      with_member_(file.stating("member = 1")),
+      store_((fs::absolute(file.path) / "").lexically_normal().parent_path()) {
   // The coordinate system of an array that is named by its folder lies in the group around it.
   std::string name = file.variable;
   if (fs::exists(store_ / ".zarray") && fs::exists(store_.parent_path() / ".zgroup")) {
@@ -200,12 +225,23 @@ LabelledArray::LabelledArray(const RasterFile& file)
   axis_unit_ = east.unit;
   crs_ =
       file.crs.empty() ? find_crs(*group_, *array_, file, axis_unit_) : parse_crs(file.crs, path_);
+  if (!file.member) return;
+  for (const std::size_t other : other_dimensions()) {
+    if (counts_members(*array_->GetDimensions()[other])) members_ = other;
+  }
+  if (!members_) {
+    refuse(path_,
+           "\"{}\" has no dimension of members. Name that dimension realization, or leave member "
+           "out of the scenario.",
+           array_->GetName());
+  }
+  member_ = place_of_member(*array_->GetDimensions()[*members_], file);
 }
 
 std::vector<std::size_t> LabelledArray::other_dimensions() const {
   std::vector<std::size_t> others;
   for (std::size_t other = 0; other < array_->GetDimensionCount(); ++other) {
-    if (other != x_ && other != y_) others.push_back(other);
+    if (other != x_ && other != y_ && other != members_) others.push_back(other);
   }
   return others;
 }
@@ -213,10 +249,13 @@ std::vector<std::size_t> LabelledArray::other_dimensions() const {
 StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index) const {
   std::vector<Index> place(array_->GetDimensionCount());
   std::vector<std::string> slices(place.size(), ":");
+  if (members_) slices[*members_] = std::to_string(place[*members_] = member_);
   for (const std::size_t other : other_dimensions()) {
     const GDALDimension& along = *array_->GetDimensions()[other];
     if (other != dimension && along.GetSize() != 1) {
-      refuse(path_, "it has {} grids along \"{}\". Extract one.", along.GetSize(), along.GetName());
+      refuse(path_, "it has {} grids along \"{}\". {}", along.GetSize(), along.GetName(),
+             dimension && counts_members(along) ? "Choose one, as in " + with_member_
+                                                : "Extract one.");
     }
     place[other] = other == dimension ? index : 0;
     slices[other] = std::to_string(place[other]);

@@ -19,7 +19,7 @@ class LabelledArray {
   const GDALGroup& group() const { return *group_; }
   const GDALMDArray& array() const { return *array_; }
 
-  // The dimensions besides those of a grid.
+  // The dimensions besides those of a grid, and that of a stated member.
   std::vector<std::size_t> other_dimensions() const;
 
   // The grid at `index` along one of those. The rest must have one place only.
@@ -27,11 +27,14 @@ class LabelledArray {
 
  private:
   std::string path_;
+  std::string with_member_;  // the scenario's line for the file, as it would choose one
   std::filesystem::path store_;
   std::shared_ptr<GDALGroup> group_;
   std::shared_ptr<GDALMDArray> array_;
   std::size_t x_ = 0;
   std::size_t y_ = 0;
+  std::optional<std::size_t> members_;  // that dimension
+  Index member_ = 0;                    // the place along it
   std::array<double, 6> transform_{};
   std::string axis_unit_;
   OGRSpatialReference crs_;

@@ -44,6 +44,7 @@ RasterFile stated_raster(const Section& stated, std::string_view key, bool may_b
                   .variable = text_or(stated, "variable"),
                   .crs = text_or(stated, "crs")};
   if (stated.has("nodata")) file.nodata = stated.numbers("nodata");
+  if (stated.has("member")) file.member = stated.number("member");
   return file;
 }
 
@@ -119,10 +120,12 @@ bool names_rain_grids(const Section& section) {
 
 RainFile rain_file(const Section& section, const Section& scenario) {
   if (!section.has_table("rate")) {
-    return {raster_file(section, "rate", Raster::Holds::kRates), start_of(scenario)};
+    return {.raster = raster_file(section, "rate", Raster::Holds::kRates),
+            .start = start_of(scenario),
+            .adjustment = Adjustment::of(section)};
   }
-  const Section stated = section.table(
-      "rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps", "spacing", "live"});
+  const Section stated = section.table("rate", {"file", "variable", "nodata", "crs", "unit",
+                                                "period", "gaps", "spacing", "live", "member"});
   const bool is_live = stated.flag("live", false);
   RainFile file{stated_raster(stated, "rate", is_live), start_of(scenario),
                 text_or(stated, "unit")};
@@ -131,6 +134,7 @@ RainFile rain_file(const Section& section, const Section& scenario) {
         stated.choice("period", {"before", "after", "running total"}));
   }
   file.is_live = is_live;
+  file.adjustment = Adjustment::of(section);
   file.gaps_are_dry = stated.has("gaps") && stated.choice("gaps", {"refuse", "dry"}) == 1;
   if (stated.has("spacing")) file.is_uneven = stated.choice("spacing", {"even", "uneven"}) == 1;
   return file;

@@ -136,10 +136,23 @@ class RainCube {
         values[at] = rate > 0 ? rate / kRateInMetresPerSecond : 0;
       }
     }
+    if (!file_.adjustment.changes_nothing()) adjust(values, heaviest);
     return values;
   }
 
  private:
+  void adjust(std::span<double> rates, double heaviest) const {
+    for (double& rate : rates) {
+      const double adjusted = file_.adjustment.from_zero(rate * kRateInMetresPerSecond);
+      if (adjusted > heaviest) {
+        refuse(file_.raster.path,
+               "with its factor and offset, this rain would reach {:.4g} mm/h. Make them smaller.",
+               adjusted);
+      }
+      rate = adjusted / kRateInMetresPerSecond;
+    }
+  }
+
   // A running total, in the file's unit, and its time.
   struct Reading {
     double total = 0;

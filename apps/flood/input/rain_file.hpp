@@ -1,5 +1,6 @@
 #pragma once
 
+#include "input/adjustment.hpp"
 #include "input/dates.hpp"
 #include "input/raster_file.hpp"
 
@@ -17,6 +18,7 @@ struct RainFile {
   bool gaps_are_dry = false;
   std::optional<bool> is_uneven;  // a longer interval between two times is no gap
   bool is_live = false;           // each version may then cover only some of the run
+  Adjustment adjustment;          // in mm/h
 };
 
 }  // namespace flood

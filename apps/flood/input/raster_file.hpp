@@ -20,6 +20,7 @@ struct RasterFile {
   std::string as_written;                         // the path, relative to the scenario
   std::map<std::string, std::string> statements;  // all of the below, as TOML
   std::string variable;
+  std::optional<double> member;  // of an ensemble, as the file numbers them
   std::string crs;
   std::optional<double> map_unit;  // sizes in metres
   std::optional<double> unit;      // or for a rate, in mm/h

@@ -7,12 +7,14 @@
 
 #include "input/feed_reader.hpp"
 #include "input/live_rain.hpp"
+#include "input/mistakes.hpp"
 #include "input/named_files.hpp"
 #include "input/outflow_checks.hpp"
 #include "input/places.hpp"
 #include "input/rain_cube.hpp"
 #include "input/rating_file.hpp"
 #include "input/refuse.hpp"
+#include "input/settings.hpp"
 #include "input/state_file.hpp"
 #include "input/statements.hpp"
 
@@ -40,14 +42,8 @@ toml::table parse(const std::filesystem::path& file) {
 
 class Reader {
  public:
-  Reader(const toml::table& table, const std::filesystem::path& file)
-      : top_(table, file, "a scenario",
-             {"terrain",      "manning",     "initial_level", "initial_depth", "initial_state",
-              "duration",     "start",       "time_zone",     "time_step",     "dry_depth",
-              "gauge_every",  "frame_every", "inflow",        "level",         "outflow",
-              "rain",         "gauge",       "line",          "infiltration",  "hazard",
-              "arrival_depth"}),
-        terrain_(raster(top_, "terrain", Raster::Holds::kHeights)) {
+  Reader(const toml::table& table, const std::filesystem::path& file, Mistakes& mistakes)
+      : mistakes_(mistakes), top_(table, file, "a scenario") {
     // As parsed, so that comments and layout do not count. The duration is a feed.
     toml::table fixed = table;
     fixed.erase("duration");
@@ -56,50 +52,17 @@ class Reader {
   }
 
   Scenario read(std::string title, const std::filesystem::path& record) {
-    scenario_ = {
-        .title = std::move(title), .placement = terrain_.placement(), .datum = terrain_.datum()};
-    scenario_.start = start_of(top_);
-    read_ground();
-    read_depths();
-    if (top_.has("infiltration")) read_infiltration();
-    if (top_.has("hazard")) {
-      problem_.hazard =
-          top_.choice("hazard", {"DV", "UK"}) == 0 ? Hazard::kProduct : Hazard::kRating;
-    }
-    if (top_.has("initial_state")) read_initial_state(top_, terrain_, scenario_);
-    read_times();
-    feeds_.emplace(top_, problem_, terrain_.datum(), record, statements_);
-    for (const auto& section : top_.sections("inflow", {"x", "y", "radius", "box", "discharge"})) {
-      Inflow& inflow = problem_.inflows.emplace_back(inflow_in(section, terrain_));
-      inflow.discharge = feeds_->series(section, kDischarge);
-      sites_.push_back({section.place(), inflow.cells});
-    }
-    for (const auto& section : top_.sections("level", {"edge", "mask", "level", "point"})) {
-      problem_.levels.push_back(level(section));
-    }
-    std::vector<std::string> outflow_places;
-    for (const auto& section :
-         top_.sections("outflow", {"edge", "box", "mask", "slope", "rating", "spillway"})) {
-      problem_.outflows.push_back(outflow(section));
-      outflow_places.push_back(section.place());
-    }
-    for (const auto& section : top_.sections("rain", {"box", "rate"})) {
-      read_rain(section);
-    }
-    for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
-      problem_.gauges.push_back(gauge(section));
-    }
-    for (const auto& section : top_.sections("line", {"name", "points"})) {
-      problem_.lines.push_back(line_along(section, terrain_, problem_));
-      problem_.lines.back().name = claim_name(section, "line");
-    }
-    problem_.requirements = outflow_requirements(scenario_, outflow_places);
-    const std::vector<Requirement>& of_rasters = terrain_.open_requirements();
+    scenario_.title = std::move(title);
+    read_top(record);
+    read_sections();
+    mistakes_.refuse_if_any();
+    problem_.requirements = outflow_requirements(scenario_, outflow_places_);
+    const std::vector<Requirement>& of_rasters = terrain().open_requirements();
     problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
                                  of_rasters.end());
     if (!sites_.empty())
       problem_.requirements.insert(problem_.requirements.begin(),
-                                   sites_on_ground(sites_, terrain_));
+                                   sites_on_ground(sites_, terrain()));
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -114,7 +77,69 @@ class Reader {
   }
 
  private:
-  void read_times() {
+  bool attempt(const std::function<void()>& read) { return mistakes_.attempt(read); }
+
+  // Reads each section of one kind. A mistake in one does not hide those of the others.
+  void each(std::string_view kind, Section::Keys known,
+            const std::function<void(const Section&)>& read) {
+    attempt([&] {
+      for (const Section& section : top_.sections(kind)) {
+        if (attempt([&] { section.require_known(known); })) attempt([&] { read(section); });
+      }
+    });
+  }
+
+  const Terrain& terrain() { return Mistakes::given(terrain_); }
+  FeedReader& feeds() { return Mistakes::given(feeds_); }
+
+  void read_top(const std::filesystem::path& record) {
+    attempt([&] {
+      top_.require_known({"terrain",       "manning",   "initial_level", "initial_depth",
+                          "initial_state", "duration",  "start",         "time_zone",
+                          "time_step",     "dry_depth", "gauge_every",   "frame_every",
+                          "inflow",        "level",     "outflow",       "rain",
+                          "gauge",         "line",      "infiltration",  "hazard",
+                          "arrival_depth"});
+    });
+    attempt([&] { read_terrain(); });
+    attempt([&] { scenario_.start = start_of(top_); });
+    attempt([&] { read_manning(); });
+    attempt([&] { read_initial_water(); });
+    attempt([&] { read_depths(); });
+    if (top_.has("infiltration")) attempt([&] { read_infiltration(); });
+    if (top_.has("hazard")) attempt([&] { read_hazard(); });
+    const bool knows_start_time = !top_.has("initial_state") ||
+                                  attempt([&] { read_initial_state(top_, terrain(), scenario_); });
+    // With no duration, the series are still checked for all but their ends.
+    if (!attempt([&] { read_duration(); })) problem_.duration = problem_.start_time + 1;
+    if (top_.has("time_step")) attempt([&] { problem_.time_step = top_.positive("time_step"); });
+    attempt([&] { problem_.gauge_every = interval("gauge_every", kMostReports, "reports"); });
+    attempt([&] { problem_.frame_every = interval("frame_every", kMostFrames, "frames"); });
+    if (knows_start_time)
+      attempt([&] { feeds_.emplace(top_, problem_, scenario_.datum, record, statements_); });
+  }
+
+  void read_sections() {
+    each("inflow", {"x", "y", "radius", "box", "discharge", "factor", "offset", "name"},
+         [&](const Section& section) { problem_.inflows.push_back(inflow(section)); });
+    each("level", {"edge", "mask", "level", "point", "factor", "offset", "name"},
+         [&](const Section& section) { problem_.levels.push_back(level(section)); });
+    each("outflow", {"edge", "box", "mask", "slope", "rating", "spillway", "name"},
+         [&](const Section& section) {
+           problem_.outflows.push_back(outflow(section));
+           outflow_places_.push_back(section.place());
+         });
+    each("rain", {"box", "rate", "factor", "offset", "name"},
+         [&](const Section& section) { read_rain(section); });
+    each("gauge", {"name", "x", "y"},
+         [&](const Section& section) { problem_.gauges.push_back(gauge(section)); });
+    each("line", {"name", "points"}, [&](const Section& section) {
+      problem_.lines.push_back(line_along(section, terrain(), problem_));
+      problem_.lines.back().name = claim_name(section, "line");
+    });
+  }
+
+  void read_duration() {
     problem_.duration = top_.positive("duration");
     if (problem_.duration <= problem_.start_time) {
       refuse(top_.place("duration"),
@@ -122,9 +147,6 @@ class Reader {
              "{:.12g} s. To run for another {:.12g} s, write duration = {:.12g}.",
              problem_.start_time, problem_.duration, problem_.start_time + problem_.duration);
     }
-    if (top_.has("time_step")) problem_.time_step = top_.positive("time_step");
-    problem_.gauge_every = interval("gauge_every", kMostReports, "reports");
-    problem_.frame_every = interval("frame_every", kMostFrames, "frames");
   }
 
   // 0 if the key is left out.
@@ -139,29 +161,38 @@ class Reader {
     return seconds;
   }
 
-  void read_ground() {
-    problem_.rows = terrain_.grid().rows();
-    problem_.columns = terrain_.grid().columns();
-    const Placement& map = terrain_.placement();
+  void read_terrain() {
+    terrain_.emplace(raster(top_, "terrain", Raster::Holds::kHeights));
+    scenario_.placement = terrain().placement();
+    scenario_.datum = terrain().datum();
+    problem_.rows = terrain().grid().rows();
+    problem_.columns = terrain().grid().columns();
+    const Placement& map = terrain().placement();
     problem_.cell_size = (map.cell_width + map.cell_height) / 2 * map.metres_per_unit;
-    problem_.bed = terrain_.bed();
+    problem_.bed = terrain().bed();
+  }
+
+  void read_manning() {
     if (top_.names_file("manning")) {
-      problem_.manning_field = terrain_.manning(raster(top_, "manning", Raster::Holds::kNumbers));
+      problem_.manning_field = terrain().manning(raster(top_, "manning", Raster::Holds::kNumbers));
     } else if (top_.positive("manning") < 1) {
       problem_.manning = static_cast<float>(top_.number("manning"));
     } else {
       refuse(top_.place("manning"), "manning is Manning's n, such as 0.04, not its inverse");
     }
+  }
+
+  void read_initial_water() {
     top_.require_at_most_one("initial_level", "initial_depth");
     top_.require_at_most_one("initial_level", "initial_state");
     top_.require_at_most_one("initial_depth", "initial_state");
     if (top_.has("initial_level")) {
       check_level(top_.number("initial_level"), top_.place("initial_level"));
-      problem_.initial_level = static_cast<float>(top_.number("initial_level") - terrain_.datum());
+      problem_.initial_level = static_cast<float>(top_.number("initial_level") - terrain().datum());
     }
     if (top_.has("initial_depth")) {
       problem_.initial_depth =
-          terrain_.initial_depth(raster(top_, "initial_depth", Raster::Holds::kDepths));
+          terrain().initial_depth(raster(top_, "initial_depth", Raster::Holds::kDepths));
     }
   }
 
@@ -181,7 +212,7 @@ class Reader {
   void read_infiltration() {
     if (top_.names_file("infiltration")) {
       problem_.infiltration_field =
-          terrain_.infiltration(raster(top_, "infiltration", Raster::Holds::kRates));
+          terrain().infiltration(raster(top_, "infiltration", Raster::Holds::kRates));
       return;
     }
     const double rate = top_.number("infiltration");
@@ -192,19 +223,34 @@ class Reader {
     problem_.infiltration = static_cast<float>(rate / kRateInMetresPerSecond);
   }
 
+  void read_hazard() {
+    problem_.hazard = top_.choice("hazard", {"DV", "UK"}) == 0 ? Hazard::kProduct : Hazard::kRating;
+  }
+
+  Inflow inflow(const Section& section) {
+    Inflow inflow;
+    attempt([&] {
+      inflow = inflow_in(section, terrain());
+      sites_.push_back({section.place(), inflow.cells});
+    });
+    inflow.discharge = feeds().series(section, kDischarge, Adjustment::of(section));
+    return inflow;
+  }
+
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
     section.require_at_most_one("level", "point");
+    const Adjustment adjustment = Adjustment::of(section);
     Level level;
     for (const Section& point : section.sections("point", {"x", "y", "level"})) {
-      level.points.push_back(level_point(point, terrain_));
-      level.points.back().level = feeds_->series(point, kLevel);
+      level.points.push_back(level_point(point, terrain()));
+      level.points.back().level = feeds().series(point, kLevel, adjustment);
     }
-    if (level.points.empty()) level.points = {{feeds_->series(section, kLevel)}};
+    if (level.points.empty()) level.points = {{feeds().series(section, kLevel, adjustment)}};
     if (section.has("mask")) {
       const auto mask = raster(section, "mask", Raster::Holds::kNumbers);
-      level.mask = terrain_.mask(mask, mask_value(section));
-      terrain_.require_ground_outside(level.mask, *mask, lake_level(level));
+      level.mask = terrain().mask(mask, mask_value(section));
+      terrain().require_ground_outside(level.mask, *mask, lake_level(level));
     } else {
       level.edge = claim_edge(section);
     }
@@ -225,17 +271,17 @@ class Reader {
     section.require_at_most_one("slope", "rating");
     Outflow outflow;
     outflow.is_spillway = section.flag("spillway", false);
-    if (section.has("box")) outflow.box = box_cells(section, terrain_);
+    if (section.has("box")) outflow.box = box_cells(section, terrain());
     if (section.has("mask")) {
       outflow.mask =
-          terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers), mask_value(section));
+          terrain().mask(raster(section, "mask", Raster::Holds::kNumbers), mask_value(section));
     }
     if (!outflow.box && !outflow.mask) {
       if (!section.has("edge"))
         refuse(section.place(), "an outflow needs an edge, a box or a mask");
       outflow.edge = claim_edge(section);
     } else if (section.has("edge")) {
-      outflow.edge = open_edge(section, terrain_);
+      outflow.edge = open_edge(section, terrain());
     }
     if (section.has("slope")) {
       if (section.positive("slope") >= 1)
@@ -255,34 +301,36 @@ class Reader {
     Series curve = read_rating(path);
     fingerprint_.add(curve.times);
     fingerprint_.add(curve.values);
-    for (double& level : curve.times) level -= terrain_.datum();
+    for (double& level : curve.times) level -= scenario_.datum;
     return curve;
   }
 
   void read_rain(const Section& section) {
-    const Window cells = section.has("box") ? box_cells(section, terrain_) : terrain_.grid();
+    Window cells;
+    attempt([&] { cells = section.has("box") ? box_cells(section, terrain()) : terrain().grid(); });
     if (!names_rain_grids(section)) {
-      problem_.rains.push_back({cells, feeds_->series(section, kRainRate)});
+      problem_.rains.push_back(
+          {cells, feeds().series(section, kRainRate, Adjustment::of(section))});
       return;
     }
     const RainFile file = rain_file(section, top_);
-    statements_.add(file, [terrain = terrain_, from = problem_.start_time,
+    statements_.add(file, [terrain = terrain(), from = problem_.start_time,
                            until = problem_.duration](const RainFile& stated) {
       return stated.is_live ? live_rain_reading(stated, terrain, from, until)
                             : rain_reading(stated, terrain, from, until);
     });
     if (file.is_live) {
-      feeds_->add(live_rain(file, terrain_, cells, problem_.start_time));
+      feeds().add(live_rain(file, terrain(), cells, problem_.start_time));
     } else {
       problem_.rain_grids.push_back(
-          read_rain_grid(file, terrain_, problem_.start_time, problem_.duration, fingerprint_));
+          read_rain_grid(file, terrain(), problem_.start_time, problem_.duration, fingerprint_));
       problem_.rain_grids.back().cells = cells;
     }
   }
 
   Gauge gauge(const Section& section) {
     const std::string name = claim_name(section, "gauge");
-    const Window cell = point_cell(section, terrain_);
+    const Window cell = point_cell(section, terrain());
     sites_.push_back({section.place(), {cell}});
     return {name, cell.top, cell.left};
   }
@@ -296,7 +344,7 @@ class Reader {
   }
 
   Edge claim_edge(const Section& section) {
-    const Edge edge = open_edge(section, terrain_);
+    const Edge edge = open_edge(section, terrain());
     if (!open_edges_.insert(edge).second) {
       refuse(section.place("edge"), "the {} edge already has a level or an outflow",
              section.text("edge"));
@@ -312,15 +360,17 @@ class Reader {
     return raster;
   }
 
+  Mistakes& mistakes_;
   Fingerprint fingerprint_;
   Statements statements_;
   toml::table fixed_;  // the scenario without its duration
   Section top_;
-  Terrain terrain_;
+  std::optional<Terrain> terrain_;
   Scenario scenario_;
   Problem& problem_ = scenario_.problem;
   std::optional<FeedReader> feeds_;
   std::vector<Site> sites_;
+  std::vector<std::string> outflow_places_;
   std::set<Edge> open_edges_;
   std::set<std::pair<std::string, std::string>> names_;
 };
@@ -338,12 +388,15 @@ void add_files(const toml::node& node, const std::filesystem::path& folder,
 
 }  // namespace
 
-Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record) {
-  const toml::table table = parse(file);
+Scenario read_scenario(const ScenarioSource& source) {
+  const std::filesystem::path& file = source.file;
+  toml::table table = parse(file);
+  Mistakes mistakes;
+  for (const Setting& setting : source.settings) mistakes.attempt([&] { apply(setting, table); });
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.
   const auto title = full.stem() == "scenario" ? full.parent_path().filename() : full.stem();
-  Scenario scenario = Reader(table, file).read(title, record);
+  Scenario scenario = Reader(table, file, mistakes).read(title, source.record);
   add_files(table, full.parent_path(), scenario.files);
   return scenario;
 }

@@ -43,8 +43,21 @@ struct Scenario {
   }
 };
 
+// A value in place of the one that a scenario file has.
+struct Setting {
+  std::string key;    // such as inflow.1.factor
+  std::string value;  // empty to remove the key
+  std::string place;  // where it was given
+};
+
+struct ScenarioSource {
+  std::filesystem::path file;
+  std::filesystem::path record;  // empty, or the forcing_used.csv of a run to repeat
+  std::vector<Setting> settings;
+};
+
 // Reads a scenario file. Rasters stay open and are read by window, so their values are checked only
-// then. Both throw InputError. `record` is empty, or the forcing_used.csv of a run to repeat.
-Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record);
+// then. Both throw InputError, which here has a line for each mistake.
+Scenario read_scenario(const ScenarioSource& source);
 
 }  // namespace flood

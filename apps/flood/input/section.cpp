@@ -4,19 +4,27 @@
 #include <cmath>
 #include <sstream>
 
+#include "input/mistakes.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
 
 namespace flood {
 
-Section::Section(const toml::table& table, std::filesystem::path file, std::string name, Keys known)
-    : table_(table), file_(std::move(file)), name_(std::move(name)) {
-  for (const auto& [key, value] : table_) {
-    if (std::ranges::find(known, key.str()) != known.end()) continue;
-    refuse(place(key), "unknown key \"{}\". The keys of {} are {}.{}", key.str(), name_,
-           fmt::join(known, ", "),
-           name_.starts_with('[') ? " Keys of the whole scenario go above all sections." : "");
+Section::Section(const toml::table& table, std::filesystem::path file, std::string name)
+    : table_(table), file_(std::move(file)), name_(std::move(name)) {}
+
+void Section::require_known(Keys known) const {
+  Mistakes mistakes;
+  for (const auto& entry : table_) {
+    const std::string_view key = entry.first;
+    if (std::ranges::find(known, key) != known.end()) continue;
+    mistakes.attempt([&] {
+      refuse(place(key), "unknown key \"{}\". The keys of {} are {}.{}", key, name_,
+             fmt::join(known, ", "),
+             name_.starts_with('[') ? " Keys of the whole scenario go above all sections." : "");
+    });
   }
+  mistakes.refuse_if_any();
 }
 
 void Section::require_at_most_one(std::string_view key, std::string_view other) const {
@@ -117,10 +125,18 @@ std::string Section::date(std::string_view key) const {
 }
 
 Section Section::table(std::string_view key, Keys known) const {
-  return {*get(key).as_table(), file_, std::string(key), known};
+  Section table(*get(key).as_table(), file_, std::string(key));
+  table.require_known(known);
+  return table;
 }
 
 std::vector<Section> Section::sections(std::string_view key, Keys known) const {
+  std::vector<Section> all = sections(key);
+  for (const Section& section : all) section.require_known(known);
+  return all;
+}
+
+std::vector<Section> Section::sections(std::string_view key) const {
   std::vector<Section> sections;
   if (!has(key)) return sections;
   const std::string name = name_.starts_with("[[")
@@ -130,7 +146,7 @@ std::vector<Section> Section::sections(std::string_view key, Keys known) const {
   if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
     refuse(place(key), "write each {} as a section that starts with {}", key, name);
   }
-  for (const toml::node& node : *array) sections.emplace_back(*node.as_table(), file_, name, known);
+  for (const toml::node& node : *array) sections.emplace_back(*node.as_table(), file_, name);
   return sections;
 }
 
@@ -144,6 +160,7 @@ std::map<std::string, std::string> Section::as_text() const {
 
 std::string Section::place(std::string_view key) const {
   const toml::node& node = has(key) ? *table_.get(key) : table_;
+  if (const auto& path = node.source().path; path && *path != file_.string()) return *path;
   return fmt::format("{}:{}", file_.string(), node.source().begin.line);
 }
 

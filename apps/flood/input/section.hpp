@@ -18,7 +18,9 @@ class Section {
  public:
   using Keys = std::initializer_list<std::string_view>;
 
-  Section(const toml::table& table, std::filesystem::path file, std::string name, Keys known);
+  Section(const toml::table& table, std::filesystem::path file, std::string name);
+
+  void require_known(Keys known) const;  // its error has a line for each key that is not
 
   bool has(std::string_view key) const { return table_.contains(key); }
   bool has_text(std::string_view key) const { return table_[key].is_string(); }
@@ -39,10 +41,11 @@ class Section {
   std::filesystem::path named_file(std::string_view key) const;  // unchecked, and empty with none
   Section table(std::string_view key, Keys known) const;
   std::vector<Section> sections(std::string_view key, Keys known) const;
+  std::vector<Section> sections(std::string_view key) const;  // with any keys
 
   std::map<std::string, std::string> as_text() const;  // each key's value, in TOML
 
-  // "file:line" of a key, or of the section if it has no such key.
+  // "file:line" of a key, or of the section if it has no such key. Or its Setting's place.
   std::string place(std::string_view key = {}) const;
 
  private:

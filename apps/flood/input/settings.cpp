@@ -1,0 +1,86 @@
+#include "input/settings.hpp"
+
+#include <span>
+
+#include "input/refuse.hpp"
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+using Path = std::span<const std::string_view>;
+
+// What is no TOML is a text, whose quotes a shell or a spreadsheet has taken.
+toml::table parsed(const std::string& value, const std::string& place) {
+  for (const std::string& text : {value, fmt::format("'''{}'''", value)}) {
+    try {
+      if (toml::table table = toml::parse("value = " + text, place); table.size() == 1)
+        return table;
+    } catch (const toml::parse_error&) {
+      continue;
+    }
+  }
+  refuse(place, "{:?} is no value that a scenario could have", value);
+}
+
+// A node keeps its source only if it is moved.
+void assign(toml::table& table, std::string_view key, const std::string& value,
+            const std::string& place) {
+  parsed(value, place).get("value")->visit([&](auto& node) {
+    table.insert_or_assign(key, std::move(node));
+  });
+}
+
+void set_in(toml::table& table, Path path, const Setting& setting);
+
+// The path begins with one section's name or number, or else is for all of them.
+void set_in_sections(toml::array& sections, std::string_view kind, Path path,
+                     const Setting& setting) {
+  for (toml::node& section : sections) {
+    if (path.size() > 1 && (*section.as_table())["name"] == path[0])
+      return set_in(*section.as_table(), path.subspan(1), setting);
+  }
+  if (!parse_number(path[0])) {
+    for (toml::node& section : sections) set_in(*section.as_table(), path, setting);
+    return;
+  }
+  for (std::size_t number = 1; number <= sections.size() && path.size() > 1; ++number) {
+    if (path[0] == std::to_string(number))
+      return set_in(*sections[number - 1].as_table(), path.subspan(1), setting);
+  }
+  refuse(setting.place, "the [[{0}]] sections count from 1 to {1}. Set a key of one, as {0}.1.KEY",
+         kind, sections.size());
+}
+
+void set_in(toml::table& table, Path path, const Setting& setting) {
+  const std::string_view key = path[0];
+  if (path.size() == 1 && !setting.value.empty())
+    return assign(table, key, setting.value, setting.place);
+  if (!table.contains(key)) {
+    refuse(setting.place,
+           "in {}, \"{}\" is neither a key that the scenario has there, nor the name of a section",
+           setting.key, key);
+  }
+  if (path.size() == 1) return void(table.erase(key));
+  if (table[key].is_array_of_tables())
+    return set_in_sections(*table[key].as_array(), key, path.subspan(1), setting);
+  if (table[key].is_string()) {
+    toml::value<std::string> file = std::move(*table[key].as_string());
+    assign(table, key, "{}", setting.place);
+    table[key].as_table()->insert("file", std::move(file));
+  }
+  if (!table[key].is_table())
+    refuse(setting.place, "in {}, {} names no file, so it has no \"{}\"", setting.key, key,
+           path[1]);
+  set_in(*table[key].as_table(), path.subspan(1), setting);
+}
+
+}  // namespace
+
+void apply(const Setting& setting, toml::table& scenario) {
+  const std::vector<std::string_view> path = split(setting.key, ".");
+  if (path.empty()) refuse(setting.place, "name a key, such as inflow.1.factor");
+  set_in(scenario, path, setting);
+}
+
+}  // namespace flood

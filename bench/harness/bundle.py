@@ -3,12 +3,18 @@
 import re
 import shutil
 import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
 from .runs import UsageError
+from .scenarios import COAST
 
 BENCH = Path(__file__).resolve().parents[1]
 PROGRAMS = ["polder", "polder-flood", "bench-*", "example-*", "mpi-*", "libpmi-client.so"]
+GIS_MODULE = Path("lib/polder/flood-gis.so")
+PYTHON_PACKAGES = Path("/usr/lib/python3/dist-packages")
+FONTS = Path("/usr/share/fonts/truetype/dejavu")
 SYSTEM_LIBRARIES = Path("/usr/lib/x86_64-linux-gnu")
 # These belong with the machine's own loader.
 C_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv|util)\.so|ld-linux")
@@ -22,6 +28,21 @@ export PATH=$bundle/bin:$bundle/bench:$PATH
 export LD_LIBRARY_PATH=$bundle/lib
 export OMPI_MCA_mca_base_component_path=$bundle/lib/openmpi
 export OPAL_PKGDATADIR=$bundle/share/openmpi
+export PYTHONPATH=$bundle/lib/python
+export PROJ_DATA=$bundle/share/proj
+export UDUNITS2_XML_PATH=$bundle/share/udunits/udunits2.xml
+export FONTCONFIG_FILE=$bundle/share/fonts/fonts.conf
+"""
+FONT_SETTINGS = """\
+<fontconfig><dir prefix="relative">.</dir><cachedir prefix="xdg">fontconfig</cachedir></fontconfig>
+"""
+# Runs the script that its arguments name, and lists the files of the modules that this imported.
+LIST_MODULES = """\
+import runpy, sys
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")
+for module in list(sys.modules.values()):
+    print(vars(module).get("__file__"))
 """
 
 
@@ -38,6 +59,27 @@ def _copy(files: list[Path], folder: Path) -> list[Path]:
     return files
 
 
+def _copy_modules_of_coast(folder: Path) -> list[Path]:
+    with tempfile.TemporaryDirectory() as scratch:
+        command = [sys.executable, "-c", LIST_MODULES, str(COAST), scratch, "--cells=64"]
+        paths = map(Path, subprocess.check_output(command, text=True).splitlines())
+    modules = [path for path in paths if path.is_relative_to(PYTHON_PACKAGES)]
+    for module in modules:
+        _copy([module], folder / module.parent.relative_to(PYTHON_PACKAGES))
+    return [module for module in modules if module.suffix == ".so"]
+
+
+def _copy_gis(module: Path, target: Path) -> list[Path]:
+    """All that making a scenario and running it need. Returns what will be loaded."""
+    _copy([Path("/usr/share/proj/proj.db")], target / "share" / "proj")
+    _copy(list(Path("/usr/share/xml/udunits").glob("*.xml")), target / "share" / "udunits")
+    _copy([FONTS / "DejaVuSans.ttf", FONTS / "DejaVuSans-Bold.ttf"], target / "share" / "fonts")
+    (target / "share" / "fonts" / "fonts.conf").write_text(FONT_SETTINGS)
+    _copy([COAST], target / "bench")
+    loaded = _copy([module], target / GIS_MODULE.parent)
+    return loaded + _copy_modules_of_coast(target / "lib" / "python")
+
+
 def bundle(programs: Path, target: Path) -> None:
     etcd = shutil.which("etcd")
     if not etcd or not (programs / "polder").exists():
@@ -51,6 +93,8 @@ def bundle(programs: Path, target: Path) -> None:
 
     built = [path for pattern in PROGRAMS for path in programs.glob(pattern)]
     loaded = _copy([*built, Path(etcd)], target / "bin")
+    if (module := programs.resolve().parent / GIS_MODULE).exists():
+        loaded += _copy_gis(module, target)
     if any(programs.glob("*.openmpi")):
         plugins = (SYSTEM_LIBRARIES / "openmpi/lib/openmpi3").glob("*.so")
         used = [plugin for plugin in plugins if not UNUSED_PLUGINS.search(plugin.name)]

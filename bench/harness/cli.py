@@ -69,7 +69,10 @@ def run_local(arguments: argparse.Namespace) -> int:
     if any(map(network.is_shaped, runs)):
         network.enter_namespace()
     print(f"logs, report.txt and results.json go to {out}", flush=True)
-    return play(runs, site_of(arguments, out), arguments)
+    site = site_of(arguments, out)
+    site.data.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=site.data) as data:
+        return play(runs, dataclasses.replace(site, data=Path(data)), arguments)
 
 
 def run_machine(arguments: argparse.Namespace) -> int:
@@ -83,7 +86,7 @@ def run_machine(arguments: argparse.Namespace) -> int:
         index=arguments.index,
         port=arguments.port,
         device=arguments.device,
-        key=arguments.key,
+        key=arguments.key.resolve(),
     )
     return play([parse_run(text) for text in arguments.runs], site, arguments)
 

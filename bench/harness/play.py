@@ -16,6 +16,7 @@ from .rendezvous import Rendezvous
 from .results import Results
 from .roofline import RooflineTeam
 from .runs import Run, UsageError
+from .scenarios import describe_results, make_scenario
 from .team import Site
 
 
@@ -32,6 +33,8 @@ def check(runs: list[Run], site: Site) -> None:
                 raise UsageError(f"{path} is missing; build it, or give --programs")
         if site.index is not None and run.round_trip_us:
             raise UsageError("round_trip_us is for `polder-bench local`; leave it out")
+        if site.index is not None and run.frames:
+            raise UsageError("frames need a shared folder, as in `polder-bench local`")
         needed = run.machines + bool(run.crash_gap_s)  # other spares are used if they are there
         if site.index is not None and needed > len(site.hosts):
             raise UsageError(
@@ -74,12 +77,16 @@ async def _play_in_folders(
         if _shapes(run, site):
             stack.enter_context(network.shaping(run, site.programs))
         record = await _play(run, dataclasses.replace(site, out=out, data=data), started, ended)
+        record.timings += await asyncio.to_thread(describe_results, data / "results")
     return record
 
 
 async def play_all(runs: list[Run], site: Site) -> Results:
     """The results are empty on all hosts but the last."""
     site.data.mkdir(parents=True, exist_ok=True)
+    for run in runs:
+        if run.scenario:
+            make_scenario(run, site.data)
     rendezvous = None if site.index is None else await Rendezvous.join(site)
     started = await rendezvous.start_of(0, Record()) if rendezvous else time.time()
     results = Results()

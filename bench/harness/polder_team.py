@@ -62,6 +62,8 @@ class PolderTeam(Team):
     def wipe(self, machine: Machine) -> None:
         self._keep_events()
         super().wipe(machine)
+        if self.site.index is not None:
+            shutil.rmtree(self.site.data / "results", ignore_errors=True)
 
     async def replace(self, machine: Machine) -> None:
         if self.site.index is not None:  # `--local` does this itself

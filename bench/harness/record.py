@@ -29,6 +29,7 @@ class Record:
     kernel_rates: list[float] = field(default_factory=list)  # cells a second, for each core
     summary: dict[str, list[float]] = field(default_factory=dict)  # by name, for each machine
     errors: list[str] = field(default_factory=list)
+    steps: int = 0  # as a flood says
 
     def absorb(self, other: dict[str, Any]) -> None:
         """Adds what another host saw, as read from JSON."""
@@ -36,6 +37,7 @@ class Record:
             self.errors.append(f"two digests were printed: {self.digest} and {other['digest']}")
         if other["digest"] and (not self.digest or other["digest_at_s"] < self.digest_at_s):
             self.digest, self.digest_at_s = other["digest"], other["digest_at_s"]
+        self.steps = max(self.steps, other.get("steps", 0))
         self.pauses += other["pauses"]
         self.crashes = sorted(self.crashes + [Crash(*crash) for crash in other["crashes"]])
         self.marks += [Mark(*mark) for mark in other["marks"]]

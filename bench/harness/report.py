@@ -100,7 +100,7 @@ def measure(run: Run, record: Record) -> Result:
         return result
     if record.digest:
         result.verdict, result.wall_s = "unchecked", record.digest_at_s
-        end_s, steps = record.digest_at_s, run.steps
+        end_s, steps = record.digest_at_s, record.steps or run.steps
     else:
         result.verdict = "UNFINISHED"
         stuck = run.limit - marks[-1].at_s > STUCK_AFTER_S

@@ -37,6 +37,7 @@ _SMALL_KERNELS = ("stencil", "transpose", "updates", "sparse")
 PROGRAMS = {
     "wet": _FLOOD,
     "basin": _FLOOD,
+    "coast": {"polder": "polder-flood ../{scenario}/scenario.toml --out results"},
     "heat3d": {
         "polder": "example-heat3d {cells} {steps}",
         "nested": "mpi-heat3d.{mpi} --cells {cells} --steps {steps} --pods {pods}",
@@ -89,6 +90,9 @@ class Run:
     seed: int = 1
     steps: int = 5000
     exchange: int = 0  # steps between exchanges, if not the program's default
+    land: int = 1  # these three of `coast`: its seed, its seconds, and its frames after the first
+    duration: int = 600
+    frames: int = 0
     mebibytes: int = 512
     region: int = 16  # MiB
     only: str = "/"  # the operations whose labels contain this
@@ -138,10 +142,18 @@ class Run:
         return f"{contender}-{self.size}-{self.workload}-{self.faults}"
 
     @property
+    def scenario(self) -> str:
+        """The name of its folder of inputs, if it has one."""
+        parts = self.workload, self.cells, self.land, self.duration, self.frames
+        return "-".join(map(str, parts)) if self.workload == "coast" else ""
+
+    @property
     def job(self) -> tuple[object, ...]:
         """Runs of one job do the same work in a step, and have one digest after the same steps."""
         if self.workload in KERNELS:
             return self.workload, self.cells
+        if self.scenario:
+            return (self.scenario,)
         members = self.workers if self.is_polder else self.machines * self.ranks
         if self.workload in _SMALL_KERNELS:
             return self.workload, members, self.cells, self.arguments
@@ -155,7 +167,7 @@ class Run:
     @property
     def counts_steps(self) -> bool:
         """Whether its progress is in steps. The stencil library chooses its own supersteps."""
-        return not (self.is_polder and self.workload in (*KERNELS, "swaps"))
+        return not (self.is_polder and self.workload in (*KERNELS, "swaps", "coast"))
 
     @property
     def seats(self) -> tuple[object, ...]:
@@ -190,9 +202,8 @@ class Run:
         if self.contender == ROOFLINE:
             return ["bench-roofline", "--kernel", KERNELS[self.workload], *self.arguments.split()]
         template = PROGRAMS[self.workload]["polder" if self.is_polder else self.contender]
-        words = (
-            (self.command or template).format(pods=self.pods, **dataclasses.asdict(self)).split()
-        )
+        names = dict(pods=self.pods, scenario=self.scenario, **dataclasses.asdict(self))
+        words = (self.command or template).format(**names).split()
         if self.exchange:
             words += ["--exchange-every", str(self.exchange)]
         if self.crash_gap_s and self.is_mpi:
@@ -215,7 +226,7 @@ def _parse_option(text: str) -> tuple[str, Any]:
     _choose("option", name, types)
     if types[name] is str:
         return name, value
-    least = 0 if name in ("spares", "seed", "gap", "round_trip_us") else 1
+    least = 0 if name in ("spares", "seed", "gap", "round_trip_us", "land", "frames") else 1
     if not value.isdecimal() or int(value) < least:
         raise UsageError(f"{name} must be a whole number from {least}, not {value!r}")
     return name, int(value)

@@ -152,6 +152,7 @@ class Team(abc.ABC):
             stderr=subprocess.STDOUT,
             start_new_session=True,
             env=self.environment(),
+            cwd=self.site.data if self.run.scenario else None,
         )
         self._tasks.append(asyncio.create_task(self._follow(name, process)))
         return process.pid
@@ -161,6 +162,8 @@ class Team(abc.ABC):
             case ["digest", digest] if not self.record.digest:
                 self.record.digest, self.record.digest_at_s = digest, self.now_s()
                 self.ended.set()
+            case ["steps", steps, "cells", _]:
+                self.record.steps = int(steps)
             case ["timing", *words]:
                 self.record.timings.append(" ".join(words))
 

@@ -136,18 +136,16 @@ def test_a_crashed_machine_is_replaced_only_once_its_processes_have_ended(tmp_pa
     assert ended == [-signal.SIGKILL]
 
 
-def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):
+def play_on_seven_machines(tmp_path, data_of, *runs):
     key = tmp_path / "key"
     assert run(program("polder"), "keygen", key).status == 0
     # Addresses of this test's own, so that the fixed ports are free.
     hosts = "127.{}.{}.[1-7]".format(*divmod(256 + os.getpid() % 60000, 256))
-    job = "tiny,paced,none,steps=2200"
     machines = [
         subprocess.Popen(
             [str(BENCH), "machine", str(PROGRAMS), f"--index={index}"]
             + [f"--hosts={hosts}", f"--key={key}"]
-            + [f"--data={tmp_path}/data", f"--out={tmp_path}/out/{index}"]
-            + [f"unprotected,{job}", f"polder,{job},gap=30,seed=7"]
+            + [f"--data={data_of(index)}", f"--out={tmp_path}/out/{index}", *runs]
         )
         for index in range(7)
     ]
@@ -157,6 +155,19 @@ def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):
         for machine in machines:
             machine.terminate()
 
+
+def test_machines_make_their_own_coast_and_one_gets_its_results(tmp_path):
+    job = "polder,tiny,coast,none,cells=600,duration=6"
+    play_on_seven_machines(tmp_path, lambda index: tmp_path / f"data{index}", job)
+    (apart,) = json.loads((tmp_path / "out/6/results.json").read_text())
+    (alone,) = play_here(tmp_path, f"{job},shape=1,machines=1,spares=0")
+    assert apart["digest"] == alone["digest"] and apart["timings"] == alone["timings"] != []
+
+
+def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):
+    job = "tiny,paced,none,steps=2200"
+    runs = f"unprotected,{job}", f"polder,{job},gap=30,seed=7"
+    play_on_seven_machines(tmp_path, lambda _: tmp_path / "data", *runs)
     merged = run(BENCH, "merge", tmp_path / "out", "--json", tmp_path / "results.json")
     assert merged.status == 0, merged.stdout
     _, struck = json.loads((tmp_path / "results.json").read_text())

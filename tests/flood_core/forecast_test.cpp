@@ -119,6 +119,23 @@ TEST(Forecast, HasTheSerialResultsWhereDeepWaterTakesShortSteps) {
   expect_serial_results(problem, "2x1", 40, true);
 }
 
+TEST(Forecast, HasTheSerialResultsWithASurgeAndStructures) {
+  Problem problem = with_structures(with_surge(bay_with_deeps()));
+  problem.duration = 400;
+  problem.gauge_every = 70;
+  problem.inflows = {{{{44, 44, 46, 46}}, Series{{200, 201, 210}, {0, 3000, 0}}}};
+  const Summary serial = run_serial(problem, nullptr);
+  ASSERT_LT(serial.steps, 500);
+  ASSERT_GT(serial.steps_taken_back, 0);
+  for (const char* shape : {"1", "2x3", "9x2"})
+    expect_serial_results(problem, shape, std::nullopt, false);
+  problem.duration = 12;
+  expect_serial_results(problem, "2x1", 40, true);
+  problem.duration = 50;
+  problem.time_step = 0.15;
+  expect_serial_results(problem, "4x2", 7, false);
+}
+
 TEST(Forecast, HasTheSerialResultsInManyTiles) {
   Problem wide = puddles(197, 10'271, 29);
   wide.gauge_every = 4.25;

@@ -2,11 +2,13 @@
 
 import json
 import random
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+import xarray
 
 from flood_scenarios import NODATA, read_raster, read_table, write_raster
 from local_cluster import Result, program, run
@@ -45,6 +47,14 @@ class Series(NamedTuple):
     values: Any
 
 
+class Grids(NamedTuple):
+    """One for each time, on the terrain's cells."""
+
+    times: Any
+    values: Any
+    unit: str
+
+
 class Grid:
     """Its south-west corner is at (0, 0). `x` and `y` hold the cells' centres, north first."""
 
@@ -79,13 +89,22 @@ class Results:
     def series(self, table: str, column: str, **where: str) -> Series:
         rows = read_table(self.folder / f"{table}.csv")
         rows = [row for row in rows if where.items() <= row.items()]
-        return Series(*(np.array([float(row[key]) for row in rows]) for key in ("time", column)))
+        return Series(
+            *(np.array([float(row[key] or "nan") for row in rows]) for key in ("time", column))
+        )
 
     def gauge(self, name: str, column: str = "level") -> Series:
         return self.series("gauges", column, gauge=name)
 
     def line(self, name: str) -> Series:
         return self.series("discharges", "discharge", line=name)
+
+    def structure(self, name: str, column: str = "discharge") -> Series:
+        return self.series("structures", column, structure=name)
+
+    @property
+    def steps(self) -> int:
+        return int(re.findall(r"steps (\d+)", self.outcome.stdout)[-1])
 
     @property
     def depth(self) -> np.ndarray:
@@ -98,6 +117,11 @@ class Results:
     @property
     def speed(self) -> np.ndarray:
         return self.raster("greatest_speed")
+
+
+def conserved(out: Results) -> Figure:
+    errors, stored = (out.series("balance", column).values for column in ("error", "stored"))
+    return small("water made or lost", np.abs(errors).max() / stored.max(), 1e-7)
 
 
 class Lab:
@@ -127,6 +151,15 @@ class Lab:
             if isinstance(value, Series):
                 np.savetxt(path.with_suffix(".csv"), np.transpose(value), "%.9g", ",")
                 return f'"{path.name}.csv"'
+            if isinstance(value, Grids):
+                axes = {
+                    "time": ("time", value.times, {"units": "s"}),
+                    "y": grid.y[:, 0],
+                    "x": grid.x[0],
+                }
+                cube = {"air": (tuple(axes), value.values, {"units": value.unit})}
+                xarray.Dataset(cube, axes).to_netcdf(path.with_suffix(".nc"), engine="scipy")
+                return f'"{path.name}.nc"'
             if isinstance(value, dict):
                 return "{" + ", ".join(pairs(value)) + "}"
             if isinstance(value, list):

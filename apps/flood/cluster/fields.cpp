@@ -48,6 +48,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
   if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
   if (problem.infiltration_field)
     infiltration_ = declare_constant(stencil_, problem, read_infiltration);
+  if (const Wiring wiring(problem); !wiring.nodes.empty()) network_.emplace(job, stencil_, wiring);
   if (!has_peaks) return;
   const auto add_record = [&](const char* name) {
     return records_.emplace_back(stencil_.record<float>(name));

@@ -3,6 +3,7 @@
 #include <polder/stencil.hpp>
 
 #include "cluster/editor_mail.hpp"
+#include "cluster/structure_network.hpp"
 #include "core/ground.hpp"
 
 namespace flood {
@@ -26,6 +27,7 @@ class Fields {
   const polder::Stencil<2>& stencil() const { return stencil_; }
   std::span<const polder::Field<float>> water_fields() const { return water_; }
   std::span<const polder::Record<float>> records() const { return records_; }
+  const std::optional<StructureNetwork>& network() const { return network_; }  // if it has nodes
 
   GroundView ground(const Slice& slice) const;
   WaterView water(const Slice& slice) const;
@@ -55,6 +57,7 @@ class Fields {
   polder::Record<float> greatest_speed_;
   polder::Record<float> greatest_hazard_;
   std::vector<polder::Record<float>> records_;  // those of the four that it has
+  std::optional<StructureNetwork> network_;
   polder::List<Window> boxes_;
   EditorMail<Finding> findings_;
   polder::State<std::int32_t> is_checked_;

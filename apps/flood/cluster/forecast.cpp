@@ -40,6 +40,7 @@ class Forecast {
       const Slice own = fields_.stencil().own(step);
       check_rain_grids(problem_, window_of(own.box()));
       read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
+      if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes);
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);
     }

@@ -42,7 +42,8 @@ void Recorder::record(const Slice& slice, const Plane<const float>& depth, const
 void Recorder::measure(const Slice& slice, const Tick& tick) {
   Ledger readings;
   readings.add_readings(tick.report, problem_, meters_, fields_.ground(slice), fields_.water(slice),
-                        {}, window_of(slice.owned()));
+                        fields_.network() ? fields_.network()->nodes(slice) : Nodes(),
+                        window_of(slice.owned()));
   const std::scoped_lock lock(mutex_);
   noted_[slice.step()].add(readings);
 }
@@ -98,8 +99,13 @@ void Recorder::write(const Results& results, const Clock& clock,
     return final_cells(fields_.ground(own), fields_.water(own), fields_.peaks(own),
                        fields_.hazard_peaks(own));
   };
-  writer_.write(results, fields_.gather_boxes(job_), cells,
-                [&](const polder::Step& step) { return tables(step, clock, forcing); });
+  const auto& network = fields_.network();
+  if (network) network->collect();
+  writer_.write(results, fields_.gather_boxes(job_), cells, [&](const polder::Step& step) {
+    Tables all = tables(step, clock, forcing);
+    if (network) all.nodes = network->collected(step);
+    return all;
+  });
 }
 
 }  // namespace flood

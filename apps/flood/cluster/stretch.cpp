@@ -57,9 +57,15 @@ void Stretch::step_slice(const Slice& slice) {
   const WaterView old = fields_.water(slice);
   const Water next = fields_.next_water(slice);
   const Model::Terms& step = *terms(slice.step());
-  const auto [found, moved] = model_.step(
-      step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
-      step.tick.deep.reach() == 1 ? kernel::Cells::kInSkewedTile : kernel::Cells::kAnywhere);
+  Model::Outcome outcome;
+  const auto step_cells = [&](const Nodes& nodes) {
+    outcome = model_.step(
+        step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
+        step.tick.deep.reach() == 1 ? kernel::Cells::kInSkewedTile : kernel::Cells::kAnywhere,
+        nodes);
+  };
+  fields_.network() ? fields_.network()->step(slice, std::ref(step_cells)) : step_cells({});
+  const auto& [found, moved] = outcome;
   if (!problem_.time_step) note(slice, step.tick, found);
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step.tick, moved);

@@ -112,7 +112,7 @@ std::optional<std::size_t> column_of_units(const Table& table, std::size_t colum
   const auto is_of = [&](const Measure* measure) { return unit_size(next, *measure).has_value(); };
   // A lone letter is rather a flag.
   const bool is_unit = next.size() > 1 && words_of(next).size() == 1 && !parse_number(next) &&
-                       std::ranges::any_of(std::array{&kFlows, &kRainRates, &kHeights}, is_of);
+                       std::ranges::any_of(kValueMeasures, is_of);
   if (table.has_label(column + 1, units) || (table.headers.empty() && is_unit)) return column + 1;
   std::vector<std::size_t> found;
   for (std::size_t other = 0; other < table.width(); ++other) {

@@ -18,8 +18,8 @@ Series checked(Series series, const Quantity& quantity, const std::string& place
   const auto [least, peak] = std::ranges::minmax(series.values);
   if (&quantity == &kLevel) {
     for (const double level : series.values) check_level(level, place);
-  } else if (least < 0) {
-    refuse(place, "a {} cannot be negative", quantity.name);
+  } else if (!quantity.can_be(least) || !quantity.can_be(peak)) {
+    refuse(place, "{}", quantity.objection_to(quantity.can_be(least) ? peak : least));
   } else if (&quantity == &kRainRate && peak > 0 &&
              (peak < kLightestRain || peak > kHeaviestRain)) {
     refuse(place,
@@ -35,8 +35,9 @@ Series adjusted(Series series, const Adjustment& adjustment, const Quantity& qua
                 const std::string& place) {
   if (adjustment.changes_nothing()) return series;
   for (double& value : series.values) {
-    value = &quantity == &kLevel ? adjustment(value) : adjustment.from_zero(value);
-    if (&quantity == &kLevel ? !is_height(value) : &quantity == &kRainRate && value > kHeaviestRain)
+    value = quantity.least < 0 ? adjustment(value) : adjustment.from_zero(value);
+    if (!quantity.can_be(value) || (&quantity == &kLevel && !is_height(value)) ||
+        (&quantity == &kRainRate && value > kHeaviestRain))
       refuse(place, "with its factor and offset, the {} would reach {:.6g} {}. Make them smaller.",
              quantity.name, value, quantity.measure.unit);
   }

@@ -68,8 +68,12 @@ std::optional<double> mask_value(const Section& section) {
 
 std::optional<Instant> start_of(const Section& scenario) {
   if (!scenario.has("start")) return std::nullopt;
+  return date_at(scenario, "start", scenario);
+}
+
+Instant date_at(const Section& section, std::string_view key, const Section& scenario) {
   return DateReader(text_or(scenario, "time_zone"), "")
-      .read(scenario.date("start"), "", scenario.place("start"));
+      .read(section.date(key), "", section.place(key));
 }
 
 SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario,
@@ -109,10 +113,10 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
 }
 
 // Other formats of grids count too, so that their refusal says what is wrong.
-bool names_rain_grids(const Section& section) {
+bool names_grids(const Section& section, std::string_view key) {
   static const std::regex endings(R"(\.(zarr|nc\d?|(net)?cdf|tiff?|gri?b2?|h(df)?5))",
                                   std::regex::icase);
-  const std::filesystem::path path = section.named_file("rate");
+  const std::filesystem::path path = section.named_file(key);
   std::error_code error;
   return std::filesystem::is_directory(path, error) ||
          std::regex_match(path.extension().string(), endings);
@@ -137,6 +141,21 @@ RainFile rain_file(const Section& section, const Section& scenario) {
   file.adjustment = Adjustment::of(section);
   file.gaps_are_dry = stated.has("gaps") && stated.choice("gaps", {"refuse", "dry"}) == 1;
   if (stated.has("spacing")) file.is_uneven = stated.choice("spacing", {"even", "uneven"}) == 1;
+  return file;
+}
+
+AirFile air_file(const Section& section, std::string_view key) {
+  if (!section.has_table(key)) return {raster_file(section, key, Raster::Holds::kNumbers)};
+  const Section stated = section.table(key, {"file", "variable", "crs", "unit", "member"});
+  return {.raster = stated_raster(stated, key), .unit = text_or(stated, "unit")};
+}
+
+RasterFile line_file(const Section& section) {
+  if (!section.has_table("file")) return raster_file(section, "file", Raster::Holds::kHeights);
+  const Section stated = section.table("file", {"file", "layer", "crs", "unit"});
+  RasterFile file = stated_raster(stated, "file");
+  file.variable = text_or(stated, "layer");
+  file.unit = unit(stated, "unit", kHeights);
   return file;
 }
 

@@ -1,20 +1,21 @@
 #pragma once
 
-#include "input/raster.hpp"
-#include "input/terrain.hpp"
+#include "core/stairs.hpp"
+#include "input/projection.hpp"
 
 namespace flood {
 
+// As on_globe gives it.
+OGRSpatialReference crs_of(const Raster& raster);
+
 // Finds the pixel of a raster, on a grid and in a projection of its own, over each cell's centre.
-//
-// PROJ's last digits differ between machines. So it places only a lattice of cells, whose positions
-// are rounded and compared between machines. The cells between them follow by exact arithmetic.
 class PixelFinder {
  public:
   // Throws InputError, also if the raster lies wholly off the terrain.
   PixelFinder(const Terrain& terrain, const Raster& raster);
 
-  Pixel operator()(Index row, Index column) const;  // which may lie beyond the raster
+  Pixel operator()(Index row, Index column) const;    // which may lie beyond the raster
+  GridPoint place_of(Index row, Index column) const;  // in pixels
 
   // After so many, a raster of the whole globe begins again. Else 0.
   Index columns_around_globe() const { return columns_around_globe_; }
@@ -22,8 +23,7 @@ class PixelFinder {
   void add_to(Fingerprint& fingerprint) const;
 
  private:
-  Index spacing_;  // of the lattice, in cells
-  Index across_;
+  CellLattice lattice_;
   std::vector<double> rows_;  // of the raster, at each of its nodes
   std::vector<double> columns_;
   Index columns_around_globe_ = 0;  // if the raster has them all

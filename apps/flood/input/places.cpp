@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/outlets.hpp"
+#include "core/stairs.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -31,10 +32,7 @@ Window cell_under(double x, double y, const Section& section, const Terrain& ter
   const double east = map.x(static_cast<double>(grid.right));
   const double south = map.y(static_cast<double>(grid.bottom));
   if (x < map.west || x > east || y < south || y > map.north) {
-    refuse(section.place(),
-           "x = {}, y = {} is outside the terrain, which spans x = {:.10g} to {:.10g} and y = "
-           "{:.10g} to {:.10g}. Use the terrain's own map coordinates.",
-           x, y, map.west, east, south, map.north);
+    refuse(section.place(), "x = {}, y = {} is outside {}", x, y, span_of(terrain));
   }
   const Index row = to_index(map.row(y), grid.bottom - 1);
   const Index column = to_index(map.column(x), grid.right - 1);
@@ -50,11 +48,16 @@ Window centres_in(const Box& box, const Terrain& terrain) {
           to_index(std::ceil(map.column(box.east) - 0.5), grid.right)};
 }
 
-Window cells_in_box(const Section& section, const Terrain& terrain) {
+Box box_of(const Section& section) {
   const std::vector<double> corners = section.numbers("box");
   if (corners.size() != 4) refuse(section.place("box"), "box must be [x0, y0, x1, y1]");
   const auto [west, east] = std::minmax(corners[0], corners[2]);
   const auto [south, north] = std::minmax(corners[1], corners[3]);
+  return {west, south, east, north};
+}
+
+Window cells_in_box(const Section& section, const Terrain& terrain) {
+  const auto [west, south, east, north] = box_of(section);
   const Window cells = centres_in({west, south, east, north}, terrain);
   return cells.empty() ? cell_under((west + east) / 2, (south + north) / 2, section, terrain)
                        : cells;
@@ -88,30 +91,6 @@ bool has_ground(const Window& window, const Terrain& terrain) {
     }
   }
   return false;
-}
-
-// The north-west corner of a cell.
-struct Corner {
-  Index row;
-  Index column;
-};
-
-// The stair of faces that stays nearest to the straight way between two corners.
-void append_faces(const Corner& from, const Corner& to, std::vector<CellFace>& faces) {
-  const Index rows = std::abs(to.row - from.row);
-  const Index columns = std::abs(to.column - from.column);
-  const bool runs_north = to.row < from.row;
-  const bool runs_east = to.column > from.column;
-  Corner at = from;
-  for (Index down = 0, across = 0; down < rows || across < columns;) {
-    if ((2 * down + 1) * columns < (2 * across + 1) * rows) {
-      faces.push_back({runs_north ? --at.row : at.row++, at.column - 1, false, runs_north});
-      ++down;
-    } else {
-      faces.push_back({at.row - 1, runs_east ? at.column++ : --at.column, true, runs_east});
-      ++across;
-    }
-  }
 }
 
 // The cell that water leaves by this face, if it is an outlet or on an edge with a level.
@@ -148,6 +127,32 @@ std::vector<CellFace> way_around(const CellFace& face, Index row, Index column) 
 }
 
 }  // namespace
+
+std::string span_of(const Terrain& terrain) {
+  const Placement& map = terrain.placement();
+  return fmt::format(
+      "the terrain, which spans x = {:.10g} to {:.10g} and y = {:.10g} to {:.10g}. Use the "
+      "terrain's own map coordinates.",
+      map.west, map.x(static_cast<double>(terrain.grid().right)),
+      map.y(static_cast<double>(terrain.grid().bottom)), map.north);
+}
+
+Window point_cell(const Section& section, std::string_view key, const Terrain& terrain) {
+  const std::vector<double> point = section.numbers(key);
+  if (point.size() != 2) refuse(section.place(key), "{} must be [x, y]", key);
+  return cell_under(point[0], point[1], section, terrain);
+}
+
+Window strip_cells(const Section& section, const Terrain& terrain) {
+  const Box box = box_of(section);
+  const Window middle =
+      cell_under((box.west + box.east) / 2, (box.south + box.north) / 2, section, terrain);
+  Window cells = centres_in(box, terrain);
+  if (cells.rows() == 0) std::tie(cells.top, cells.bottom) = std::pair(middle.top, middle.bottom);
+  if (cells.columns() == 0)
+    std::tie(cells.left, cells.right) = std::pair(middle.left, middle.right);
+  return cells;
+}
 
 Window point_cell(const Section& section, const Terrain& terrain) {
   return cell_under(section.number("x"), section.number("y"), section, terrain);
@@ -196,23 +201,20 @@ Requirement sites_on_ground(std::vector<Site> sites, const Terrain& terrain) {
 }
 
 Line line_along(const Section& section, const Terrain& terrain, const Problem& problem) {
-  std::vector<Corner> corners;
+  std::vector<GridPoint> corners;
   for (const auto& [x, y] : section.points("points")) {
     cell_under(x, y, section, terrain);
     corners.push_back(
-        {std::llround(terrain.placement().row(y)), std::llround(terrain.placement().column(x))});
+        {std::round(terrain.placement().row(y)), std::round(terrain.placement().column(x))});
   }
   Line line;
   for (std::size_t next = 1; next < corners.size(); ++next) {
-    append_faces(corners[next - 1], corners[next], line.faces);
+    walk_stair(corners[next - 1], corners[next],
+               [&](const CellFace& face, double) { line.faces.push_back(face); });
   }
-  const auto both_cells = [](const CellFace& face) {
-    return Window{face.row, face.column, face.row + (face.is_south ? 2 : 1),
-                  face.column + (face.is_south ? 1 : 2)};
-  };
   const std::vector<CellFace> drawn = line.faces;
   const auto is_on_edge = [&](const CellFace& face) {
-    return (both_cells(face) & terrain.grid()) != both_cells(face);
+    return (face.both_cells() & terrain.grid()) != face.both_cells();
   };
   std::erase_if(line.faces, is_on_edge);
   if (line.faces.empty()) {
@@ -221,7 +223,7 @@ Line line_along(const Section& section, const Terrain& terrain, const Problem& p
            "and not along the terrain's edge.");
   }
   if (std::ranges::all_of(line.faces, [&](const CellFace& face) {
-        return terrain.ground(both_cells(face)) != std::vector{true, true};
+        return terrain.ground(face.both_cells()) != std::vector{true, true};
       })) {
     refuse_wall(section.place());
   }
@@ -232,7 +234,7 @@ Line line_along(const Section& section, const Terrain& terrain, const Problem& p
       std::ranges::copy(way_around(face, cell->top, cell->left), std::back_inserter(line.faces));
   }
   std::erase_if(line.faces, is_on_edge);
-  for (const CellFace& face : line.faces) line.bounds = line.bounds | both_cells(face);
+  for (const CellFace& face : line.faces) line.bounds = line.bounds | face.both_cells();
   return line;
 }
 

@@ -13,6 +13,10 @@ namespace flood {
 
 // The cell under `x` and `y`.
 Window point_cell(const Section& section, const Terrain& terrain);
+Window point_cell(const Section& section, std::string_view key, const Terrain& terrain);  // [x, y]
+
+// The cells of `box`, which keeps its length even if it is narrower than a cell.
+Window strip_cells(const Section& section, const Terrain& terrain);
 
 // The cells of `box`, NODATA included.
 Window box_cells(const Section& section, const Terrain& terrain);
@@ -23,6 +27,9 @@ Inflow inflow_in(const Section& section, const Terrain& terrain);
 // The faces along `points`, from each cell's corner to the next. Flow to the line's left is
 // positive. The problem must have its levels and outflows.
 Line line_along(const Section& section, const Terrain& terrain, const Problem& problem);
+
+// Ends a message about a place that is off it.
+std::string span_of(const Terrain& terrain);
 
 Edge open_edge(const Section& section, const Terrain& terrain);
 

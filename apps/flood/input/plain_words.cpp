@@ -27,6 +27,9 @@ constexpr std::array kWords{
     R"((h|z|wl|eta|(water|sea)?levels?|stage|tide|height|elevation|pegel|wasserstand|waterstand|)"
     R"(nivel|niveau)([ _]?[1-9])?|water|sea|surface)",
     R"(i|rain(fall)?|precip(itation)?|rate|intensity)",
+    R"((wind)?speed|wind|ws|wspd|ff|[uv](10)?|(east|north)(ward)?)",
+    R"((wind)?dir(ection)?|wind|wd|wdir|dd)",
+    R"(p|(air)?pres(sure)?|air|msl|m?slp|pmsl|baro(meter|metric)?)",
     R"(station|site|gauge|name|id|record|rn|step|quality|flags?|status|remarks?|comments?|notes?)"};
 constexpr const char* kAnywhere =
     R"(t|values?|obs(erved)?|measured|sim(ulated)?|modell?ed|forecast|design|mean|avg|)"
@@ -102,7 +105,7 @@ std::optional<std::string> unit_in_note(const Row& note) {
   if (note.cell(0).size() > kMostLetters || !std::regex_match(note.cell(0), found, form))
     return std::nullopt;
   const auto is_of = [&](const Measure* measure) { return !!unit_size(found.str(1), *measure); };
-  if (std::ranges::none_of(std::array{&kFlows, &kRainRates, &kHeights}, is_of)) return std::nullopt;
+  if (std::ranges::none_of(kValueMeasures, is_of)) return std::nullopt;
   return found.str(1);
 }
 

@@ -9,7 +9,16 @@
 namespace flood {
 
 // What a label is about.
-enum class Subject : std::uint8_t { kTime, kDischarge, kLevel, kRain, kAnything };
+enum class Subject : std::uint8_t {
+  kTime,
+  kDischarge,
+  kLevel,
+  kRain,
+  kWind,
+  kDirection,
+  kPressure,
+  kAnything
+};
 
 // What is left of a text between the plain words at its ends: "UTC+1" of "Date Time (UTC+1)".
 std::string without_plain_words(const std::string& text, Subject subject);

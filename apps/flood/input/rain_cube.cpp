@@ -4,6 +4,7 @@
 #include <numeric>
 #include <regex>
 
+#include "input/grid_stack.hpp"
 #include "input/pixel_finder.hpp"
 #include "input/rain_periods.hpp"
 #include "input/refuse.hpp"
@@ -18,8 +19,6 @@ constexpr Measure kRainDepths{"mm", 1e-3, 1000};
 constexpr double kPackingError = 0.05;
 
 constexpr double kDeepestRain = 1e6;  // mm in one period, whose grains must fit 31 bits
-
-constexpr std::size_t kMostOpenGrids = 16;
 
 Window window_of(const PixelRun& run) {
   return {run.first.row, run.first.column, run.first.row + 1, run.first.column + run.count};
@@ -60,28 +59,15 @@ RainUnit rain_unit(const RainFile& file, const GDALMDArray& array) {
          file.raster.stating(R"(unit = "mm/h")"));
 }
 
-LabelledArray open_cube(const RasterFile& file) {
-  start_gdal();
-  if (!holds_labelled_arrays(file.path)) {
-    refuse(file.path,
-           "this is neither netCDF nor Zarr. Grids of rain must be in one such file, with "
-           "dimensions of time, y and x.");
-  }
-  return LabelledArray(file);
-}
-
 class RainCube {
  public:
   RainCube(const RainFile& file, double from, double until)
       : file_(file),
-        input_(file.raster.path),
-        cube_(open_cube(file.raster)),
-        axis_(read_time_axis(cube_, file.raster.path, file.start)),
-        unit_(rain_unit(file, cube_.array())),
-        periods_(rain_periods(file, axis_, unit_.is_depth, from, until)),
-        first_(file.raster, Raster::Holds::kRates, cube_.band(axis_.dimension, 0)) {}
+        stack_(file.raster, file.start, Raster::Holds::kRates, "rain"),
+        unit_(rain_unit(file, stack_.array())),
+        periods_(rain_periods(file, axis_, unit_.is_depth, from, until)) {}
 
-  const Raster& first() const { return first_; }  // all grids have its place and packing
+  const Raster& first() const { return first_; }
 
   // Nothing that depends on the run's length, which a resume may change.
   void add_to(Fingerprint& fingerprint) const {
@@ -205,23 +191,10 @@ class RainCube {
     for (const Index other : {*period.grid - 1, *period.grid + 1}) {
       if (other < 0 || other >= std::ssize(axis_.times)) continue;
       const double beside =
-          decode(other, {pixel.row, pixel.column, pixel.row + 1, pixel.column + 1})[0];
+          stack_.read(other, {pixel.row, pixel.column, pixel.row + 1, pixel.column + 1})[0];
       if (beside != value && 3 * beside > value) return;
     }
     refuse_value(period, pixel, value, rate);
-  }
-
-  std::vector<double> decode(Index index, const Window& window) const {
-    std::unique_lock turn(*first_.band().turn);
-    if (open_.size() > kMostOpenGrids)
-      std::erase_if(open_, [](const auto& one) { return one.second.use_count() <= 1; });
-    std::shared_ptr<const Raster>& open = open_[index];
-    if (!open)
-      open = std::make_shared<Raster>(file_.raster, Raster::Holds::kRates,
-                                      cube_.band(axis_.dimension, index));
-    const std::shared_ptr<const Raster> grid = open;
-    turn.unlock();
-    return grid->read(window);
   }
 
   // NaN in a gap.
@@ -229,7 +202,7 @@ class RainCube {
     Window window;
     for (const PixelRun& run : pixels) window = window | window_of(run);
     window = window & first_.grid();
-    const std::vector<double> all = decode(index, window);
+    const std::vector<double> all = stack_.read(index, window);
     const Plane<const double> plane{all.data(), window};
     std::vector<double> values;
     values.reserve(count_of(pixels));
@@ -245,9 +218,9 @@ class RainCube {
       const Pixel pixel = run[gap - first];
       refuse(file_.raster.path, "{} {}, which is over the terrain. If that is to be dry, state {}",
              window.contains(pixel.row, pixel.column)
-                 ? fmt::format("its grid of {} has no value at", time_text(index))
+                 ? fmt::format("its grid of {} has no value at", stack_.time_text(index))
                  : "it does not reach",
-             position(pixel), file_.raster.stating(R"(gaps = "dry")"));
+             stack_.position(pixel), file_.raster.stating(R"(gaps = "dry")"));
     }
     return values;
   }
@@ -259,7 +232,7 @@ class RainCube {
     refuse(
         file_.raster.path,
         "the value {:.8g} at {} and {} would be {:.4g} mm/h. {} If it marks missing data, state {}",
-        marks.back(), position(pixel), time_text(*period.grid), rate,
+        marks.back(), stack_.position(pixel), stack_.time_text(*period.grid), rate,
         rate > kHeaviestRain  ? "Check its unit."
         : rate > 0            ? "If that is real, state nodata = []."
         : period.adds_to_last ? "A running total cannot fall."
@@ -267,22 +240,12 @@ class RainCube {
         file_.raster.stating(fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "))));
   }
 
-  std::string time_text(Index index) const { return moment_text(axis_.times[index], file_.start); }
-
-  std::string position(const Pixel& pixel) const {
-    return fmt::format("x = {:.8g}, y = {:.8g}",
-                       first_.placement().x(static_cast<double>(pixel.column) + 0.5),
-                       first_.placement().y(static_cast<double>(pixel.row) + 0.5));
-  }
-
   RainFile file_;
-  polder::InputInParts input_;  // before the file is opened
-  LabelledArray cube_;
-  TimeAxis axis_;
+  GridStack stack_;
+  const TimeAxis& axis_ = stack_.axis();
+  const Raster& first_ = stack_.first();
   RainUnit unit_;
   std::vector<RainPeriod> periods_;
-  Raster first_;
-  mutable std::map<Index, std::shared_ptr<const Raster>> open_;
 };
 
 }  // namespace

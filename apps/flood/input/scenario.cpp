@@ -17,6 +17,8 @@
 #include "input/settings.hpp"
 #include "input/state_file.hpp"
 #include "input/statements.hpp"
+#include "input/structure_sections.hpp"
+#include "input/surge_sections.hpp"
 
 namespace flood {
 namespace {
@@ -63,6 +65,9 @@ class Reader {
     if (!sites_.empty())
       problem_.requirements.insert(problem_.requirements.begin(),
                                    sites_on_ground(sites_, terrain()));
+    std::ranges::move(of_structures_, std::back_inserter(problem_.requirements));
+    if (surge_) surge_->finish();
+    if (top_.has("initial_state")) read_earlier_nodes(scenario_);
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -91,15 +96,19 @@ class Reader {
 
   const Terrain& terrain() { return Mistakes::given(terrain_); }
   FeedReader& feeds() { return Mistakes::given(feeds_); }
+  SurgeSections& surge() {
+    return surge_ ? *surge_ : surge_.emplace(top_, terrain(), feeds(), fingerprint_, scenario_);
+  }
 
   void read_top(const std::filesystem::path& record) {
     attempt([&] {
-      top_.require_known({"terrain",       "manning",   "initial_level", "initial_depth",
-                          "initial_state", "duration",  "start",         "time_zone",
-                          "time_step",     "dry_depth", "gauge_every",   "frame_every",
-                          "inflow",        "level",     "outflow",       "rain",
-                          "gauge",         "line",      "infiltration",  "hazard",
-                          "arrival_depth"});
+      top_.require_known(
+          {"terrain",       "manning",     "initial_level", "initial_depth", "initial_state",
+           "duration",      "start",       "time_zone",     "time_step",     "dry_depth",
+           "gauge_every",   "frame_every", "inflow",        "level",         "outflow",
+           "rain",          "gauge",       "line",          "infiltration",  "hazard",
+           "arrival_depth", "coriolis",    "wind",          "pressure",      "levee",
+           "weir",          "culvert",     "pump",          "breach"});
     });
     attempt([&] { read_terrain(); });
     attempt([&] { scenario_.start = start_of(top_); });
@@ -122,7 +131,9 @@ class Reader {
   void read_sections() {
     each("inflow", {"x", "y", "radius", "box", "discharge", "factor", "offset", "name"},
          [&](const Section& section) { problem_.inflows.push_back(inflow(section)); });
-    each("level", {"edge", "mask", "level", "point", "factor", "offset", "name"},
+    each("level",
+         {"edge", "mask", "level", "point", "open", "reference_pressure", "factor", "offset",
+          "name"},
          [&](const Section& section) { problem_.levels.push_back(level(section)); });
     each("outflow", {"edge", "box", "mask", "slope", "rating", "spillway", "name"},
          [&](const Section& section) {
@@ -137,6 +148,51 @@ class Reader {
       problem_.lines.push_back(line_along(section, terrain(), problem_));
       problem_.lines.back().name = claim_name(section, "line");
     });
+    if (top_.has("coriolis")) attempt([&] { surge().read_coriolis(); });
+    each("wind", {"speed", "direction", "east", "north", "drag", "factor", "offset", "name"},
+         [&](const Section& section) { surge().read_wind(section); });
+    each("pressure", {"pressure", "factor", "offset", "name"},
+         [&](const Section& section) { surge().read_pressure(section); });
+    read_structures();
+  }
+
+  void read_structures() {
+    for (const char* kind : {"levee", "weir"}) {
+      each(kind, {"points", "file", "crest", "coefficient", "name"}, [&](const Section& section) {
+        Levee& levee = problem_.levees.emplace_back(read_levee(section, terrain(), fingerprint_));
+        levee.name = structure_name(section, kind);
+        of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
+      });
+    }
+    each("culvert",
+         {"from", "to", "diameter", "width", "height", "length", "invert", "flap", "loss",
+          "manning", "name"},
+         [&](const Section& section) {
+           add_pipe(read_culvert(section, terrain()), section, "culvert");
+         });
+    each("pump",
+         {"from", "to", "discharge", "start_level", "stop_level", "factor", "offset", "name"},
+         [&](const Section& section) {
+           add_pipe(read_pump(section, terrain(), feeds()), section, "pump");
+         });
+    each("breach", {"box", "start", "level", "duration", "bottom", "name"},
+         [&](const Section& section) {
+           Breach& breach = problem_.breaches.emplace_back(
+               read_breach(section, top_, terrain(), scenario_.start));
+           breach.name = structure_name(section, "breach");
+           of_structures_.push_back(lowers_something(breach, problem_, section.place("bottom")));
+         });
+  }
+
+  void add_pipe(Pipe pipe, const Section& section, const std::string& kind) {
+    pipe.name = structure_name(section, kind);
+    for (const auto& [key, end] : {std::pair("from", pipe.ends[0]), {"to", pipe.ends[1]}})
+      sites_.push_back({section.place(key), {{end.row, end.column, end.row + 1, end.column + 1}}});
+    problem_.pipes.push_back(std::move(pipe));
+  }
+
+  std::string structure_name(const Section& section, const std::string& kind) {
+    return claim_name(section, "structure", fmt::format("{} {}", kind, ++structure_counts_[kind]));
   }
 
   void read_duration() {
@@ -242,6 +298,7 @@ class Reader {
     section.require_at_most_one("level", "point");
     const Adjustment adjustment = Adjustment::of(section);
     Level level;
+    attempt([&] { read_sea_keys(section, top_, level); });
     for (const Section& point : section.sections("point", {"x", "y", "level"})) {
       level.points.push_back(level_point(point, terrain()));
       level.points.back().level = feeds().series(point, kLevel, adjustment);
@@ -308,7 +365,7 @@ class Reader {
   void read_rain(const Section& section) {
     Window cells;
     attempt([&] { cells = section.has("box") ? box_cells(section, terrain()) : terrain().grid(); });
-    if (!names_rain_grids(section)) {
+    if (!names_grids(section, "rate")) {
       problem_.rains.push_back(
           {cells, feeds().series(section, kRainRate, Adjustment::of(section))});
       return;
@@ -335,8 +392,10 @@ class Reader {
     return {name, cell.top, cell.left};
   }
 
-  std::string claim_name(const Section& section, std::string_view kind) {
-    std::string name = section.text("name");
+  std::string claim_name(const Section& section, std::string_view kind,
+                         const std::string& if_left_out = "") {
+    std::string name =
+        section.has("name") || if_left_out.empty() ? section.text("name") : if_left_out;
     if (!names_.emplace(kind, name).second) {
       refuse(section.place("name"), "there is already a {} named \"{}\"", kind, name);
     }
@@ -369,7 +428,10 @@ class Reader {
   Scenario scenario_;
   Problem& problem_ = scenario_.problem;
   std::optional<FeedReader> feeds_;
+  std::optional<SurgeSections> surge_;
   std::vector<Site> sites_;
+  std::vector<Requirement> of_structures_;
+  std::map<std::string, int> structure_counts_;
   std::vector<std::string> outflow_places_;
   std::set<Edge> open_edges_;
   std::set<std::pair<std::string, std::string>> names_;

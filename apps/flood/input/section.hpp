@@ -23,6 +23,7 @@ class Section {
   void require_known(Keys known) const;  // its error has a line for each key that is not
 
   bool has(std::string_view key) const { return table_.contains(key); }
+  bool has_number(std::string_view key) const { return table_[key].is_number(); }
   bool has_text(std::string_view key) const { return table_[key].is_string(); }
   bool has_table(std::string_view key) const { return table_[key].is_table(); }
   bool names_file(std::string_view key) const { return has_text(key) || has_table(key); }

@@ -156,11 +156,12 @@ void refuse_thousands(const Table& table, std::size_t column) {
 // in time. Floods rise from nothing, so a discharge or a rain rate must be further out than a
 // level.
 void refuse_marks(const Table& table, const std::vector<double>& values, const Quantity& quantity) {
+  if (&quantity == &kWindDirection) return;  // which may jump to any value in its range
   std::vector<double> readings = values;
   std::erase_if(readings, is_customary_mark);
   if (readings.size() == values.size()) return;
   if (readings.empty()) readings = {0};
-  const bool is_level = &quantity == &kLevel;
+  const bool is_level = &quantity != &kDischarge && &quantity != &kRainRate;
   const auto [least, most] = std::ranges::minmax(readings);
   const double margin = is_level ? std::max(most - least, 5.0) : 10 * most + 300;
   for (std::size_t row = 0, end = 0; row < values.size(); row = end) {

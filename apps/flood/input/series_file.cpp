@@ -170,9 +170,9 @@ class SeriesReader {
     for (std::size_t row = 0; row < rows_.size(); ++row) {
       const std::string& place = rows_[row].place;
       const double value = series.values[row];
-      if (&quantity_ != &kLevel && value < 0) {
-        refuse(place, "a {} cannot be negative. If this marks missing data, delete the row.",
-               quantity_.name);
+      if (!quantity_.can_be(value)) {
+        refuse(place, "{}. If this marks missing data, delete the row.",
+               quantity_.objection_to(value));
       }
       if (std::abs(value) > kGreatestReading) {
         refuse(place, "{} is no {} on Earth. If it marks missing data, delete the row.", value,
@@ -237,6 +237,12 @@ SeriesFile with_example(SeriesFile file, const Doubt& doubt, const Quantity& qua
 }
 
 }  // namespace
+
+std::string Quantity::objection_to(double value) const {
+  if (value < 0 && least == 0) return fmt::format("a {} cannot be negative", name);
+  return fmt::format("the {} would be {:.6g} {}, but must be from {} to {}: check its unit", name,
+                     value, measure.unit, least, most);
+}
 
 std::string SeriesFile::stating(const std::string& name, const std::string& text) const {
   std::string line = fmt::format("{} = {{ file = {:?}", key, as_written);

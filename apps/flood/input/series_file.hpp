@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,12 +20,35 @@ struct Quantity {
   const Measure& measure;
   Subject subject;
   Series::Between between = Series::Between::kLinear;
+  double least = 0;
+  double most = std::numeric_limits<double>::infinity();
+
+  bool can_be(double value) const { return value >= least && value <= most; }
+  std::string objection_to(double value) const;  // that it cannot be
 };
 
 inline constexpr Quantity kDischarge{"discharge", "discharge", kFlows, Subject::kDischarge};
-inline constexpr Quantity kLevel{"level", "level", kHeights, Subject::kLevel};
+inline constexpr Quantity kLevel{"level",
+                                 "level",
+                                 kHeights,
+                                 Subject::kLevel,
+                                 Series::Between::kLinear,
+                                 -std::numeric_limits<double>::infinity()};
 inline constexpr Quantity kRainRate{"rain rate", "rate", kRainRates, Subject::kRain,
                                     Series::Between::kHeld};
+// These reach a little beyond the records.
+inline constexpr Quantity kWindSpeed{
+    "wind speed", "speed", kSpeeds, Subject::kWind, Series::Between::kLinear, 0, 98};
+inline constexpr Quantity kEastWind{"eastward wind",          "east", kSpeeds, Subject::kWind,
+                                    Series::Between::kLinear, -98,    98};
+inline constexpr Quantity kNorthWind{"northward wind",         "north", kSpeeds, Subject::kWind,
+                                     Series::Between::kLinear, -98,     98};
+inline constexpr Quantity kWindDirection{
+    "wind direction",         "direction", kDirections, Subject::kDirection,
+    Series::Between::kLinear, 0,           360};
+inline constexpr Quantity kPressure{
+    "pressure at sea level",  "pressure", kPressures, Subject::kPressure,
+    Series::Between::kLinear, 850,        1100};
 
 // A file, and what a scenario states about it. That counts above what the file says.
 struct SeriesFile {

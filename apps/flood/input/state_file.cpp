@@ -6,6 +6,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "input/node_text.hpp"
 #include "input/refuse.hpp"
 #include "input/section.hpp"
 #include "input/terrain.hpp"
@@ -44,6 +45,7 @@ struct Attributes {
   bool has_velocities = true;
   Totals totals;
   std::optional<float> arrival_depth;  // 0.3.0 and earlier went by the dry depth
+  std::string structures;
 };
 
 Attributes read_attributes(const std::filesystem::path& store) {
@@ -57,6 +59,7 @@ Attributes read_attributes(const std::filesystem::path& store) {
     Attributes attributes{json.at("time"), json.at("start"), json.at("hazard"), format == kFormat};
     if (json.contains("arrival_depth"))
       attributes.arrival_depth = json.at("arrival_depth").get<float>();
+    attributes.structures = json.value("structures", "");
     const Json totals = Json::parse(json.at("totals").get<std::string>());
     for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
       volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
@@ -134,19 +137,33 @@ Field on_new_ground(const Field& depth, const Field& ground, const Terrain& terr
 
 }  // namespace
 
-std::string describe_state(const Scenario& scenario, const Report& report) {
+std::string describe_state(const Scenario& scenario, const Tables& tables) {
+  const Report& report = tables.reports.back();
   Json totals;
   for_each_total(report.totals, [&](const char* name, Volume volume) {
     totals[name] = std::bit_cast<Halves>(volume);
   });
   // The totals are a text, which tools that rewrite attributes leave as it is.
-  return Json{{"polder_flood_state", kFormat},
-              {"time", report.time},
-              {"start", scenario.start ? in_utc(*scenario.start) : ""},
-              {"hazard", name_of(scenario.problem.hazard)},
-              {"arrival_depth", scenario.problem.arrival_depth},
-              {"totals", totals.dump()}}
-      .dump();
+  Json attributes{{"polder_flood_state", kFormat},
+                  {"time", report.time},
+                  {"start", scenario.start ? in_utc(*scenario.start) : ""},
+                  {"hazard", name_of(scenario.problem.hazard)},
+                  {"arrival_depth", scenario.problem.arrival_depth},
+                  {"totals", totals.dump()}};
+  if (!tables.nodes.empty()) attributes["structures"] = describe_nodes(scenario, tables.nodes);
+  return attributes.dump();
+}
+
+void read_earlier_nodes(Scenario& scenario) {
+  const std::string text = read_attributes(scenario.initial_state).structures;
+  if (text.empty()) return;
+  auto nodes = nodes_in(text, scenario);
+  if (!nodes) {
+    refuse(scenario.initial_state.string(),
+           R"(its attribute "structures" is damaged. Restore it, or delete it to start with empty )"
+           "pipes and with no breach that a level has set off.");
+  }
+  scenario.problem.earlier.nodes = std::move(*nodes);
 }
 
 void read_initial_state(const Section& top, const Terrain& terrain, Scenario& scenario) {

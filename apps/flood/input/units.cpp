@@ -64,6 +64,14 @@ std::string for_udunits(Words words) {
       respelling(R"(\bgal\b)", "gallon"),
       respelling(R"(\b(afd\b|(af|ac ft)/(d|day)\b))", "(acre_foot/d)"),
       respelling(R"(\bmm(h|d)\b)", "(mm/$1)"),
+      respelling(R"(\b(kn|kts?|knoten)\b)", "knot"),
+      respelling(R"(\bk(mh|ph|mph)\b)", "(km/h)"),
+      respelling(R"(\bmph\b)", "(mile/h)"),
+      respelling(R"(\b(mps\b|ms\^?-1\b))", "(m/s)"),
+      respelling(R"(^(deg|degrees?|grad|°) ?(t|true|n)?$)", "degrees"),
+      respelling(R"(\bhpa\b|\bm ?b(ar)?\b)", "hPa"),
+      respelling(R"(\bkpa\b)", "kPa"),
+      respelling(R"(\b(in|mm)hg\b)", "$1Hg"),
       respelling(R"(\biph\b)", "(in/h)"),
       respelling(R"(\b(mm|cm|in)p?(hr|hour|day|min)\b)", "($1/$2)"),
       respelling(R"(\b(hrs|std|stunden?|heures?|horas?|uur)\b)", "h"),
@@ -151,7 +159,8 @@ std::vector<std::string> words_of(std::string_view text) {
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
       respelling(R"( +(per|pro|par|por|je) +| */ *)", "/"),
-      Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};
+      Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"},
+      respelling(R"(\b([hk]|in|mm) (pa|hg)\b)", "$1$2")};
   const std::string spaced = respelt(normalized(text.substr(0, kMostLetters)), rules);
   const auto words = split(spaced, " ");
   return {words.begin(), words.end()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,13 @@ inline constexpr Measure kHeights{"m", 1e-3, 2};
 inline constexpr Measure kDistances{"m", 1e-3, 2000};
 inline constexpr Measure kFlows{"m3/s", 1e-8, 1e6};
 inline constexpr Measure kRainRates{"mm/h", 1e-3, 1e7};
+inline constexpr Measure kSpeeds{"m/s", 0.01, 1.01};
+inline constexpr Measure kDirections{"degrees", 1, 60};
+inline constexpr Measure kPressures{"hPa", 0.01, 1100};
+
+// Of what a series may hold.
+inline constexpr std::array kValueMeasures{&kFlows,  &kRainRates,  &kHeights,
+                                           &kSpeeds, &kDirections, &kPressures};
 
 inline constexpr double kLightestRain = 0.01;     // mm/h: the heaviest rain in m/s is less
 inline constexpr double kHeaviestRain = 2500;     // mm/h: more than in any minute on record

@@ -194,9 +194,8 @@ class DraftFiles final : public Draft, Contents {
     if (!layers_.empty())
       write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
     if (!state_layers_.empty()) {
-      write_all(folder / kStateStore,
-                describe_results(scenario_, state_layers_, blocks_.side(),
-                                 describe_state(scenario_, tables.reports.back())));
+      write_all(folder / kStateStore, describe_results(scenario_, state_layers_, blocks_.side(),
+                                                       describe_state(scenario_, tables)));
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
@@ -249,6 +248,7 @@ class DraftFiles final : public Draft, Contents {
         std::ranges::none_of(scenario_.problem.feeds, is_live))
       mark_folder(folder, std::nullopt);
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
+    if (scenario_.problem.structure_count() == 0) fs::remove(folder / "structures.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;
     for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
       remove_side_files(folder / name);
@@ -334,8 +334,8 @@ class ResultFiles final : public Results, public Contents {
 
 std::vector<std::string> result_names(const Scenario& scenario) {
   // The map goes last, so it tells of a finished forecast even after a crash in between.
-  std::vector<std::string> names{kForcingTable,    "gauges.csv", "balance.csv",
-                                 "discharges.csv", kStore,       kStateStore};
+  std::vector<std::string> names{kForcingTable,    "gauges.csv", "balance.csv", "discharges.csv",
+                                 "structures.csv", kStore,       kStateStore};
   for (const Layer& layer : layers_of({.hazard = Hazard::kProduct}))
     names.push_back(layer.name + std::string(".tif"));
   if (scenario.problem.frame_every <= 0) names.emplace_back("frames.zarr");

@@ -63,20 +63,43 @@ std::string discharge_table(const Scenario& scenario, std::span<const Report> re
   return table.text();
 }
 
+std::string structure_table(const Scenario& scenario, std::span<const Report> reports) {
+  std::vector<std::string> names;
+  const auto add_names = [&](const auto& structures) {
+    for (const auto& structure : structures) names.push_back(text_cell(structure.name));
+  };
+  add_names(scenario.problem.levees);
+  add_names(scenario.problem.pipes);
+  add_names(scenario.problem.breaches);
+  const auto cell = [](std::optional<double> value) {
+    return value ? fmt::format("{:.10g}", *value) : "";
+  };
+  TimedTable table(scenario, "structure,discharge,volume,opened");
+  for (const Report& report : reports) {
+    for (auto name = names.begin(); const auto& [discharge, volume, opened] : report.structures)
+      table.add(report.time,
+                fmt::format("{},{:.6f},{},{}", *name++, discharge, cell(volume), cell(opened)));
+  }
+  return table.text();
+}
+
 std::string balance_table(const Scenario& scenario, std::span<const Report> reports) {
   const bool soaks = scenario.problem.has_infiltration() ||
                      scenario.problem.earlier.totals.moved.infiltration != 0;
-  TimedTable table(scenario, fmt::format("stored,inflow,rain,level,outflow,{}error",
-                                         soaks ? "infiltration," : ""));
+  const bool has_pipes = !scenario.problem.pipes.empty();
+  TimedTable table(scenario,
+                   fmt::format("stored,inflow,rain,level,outflow,{}error{}",
+                               soaks ? "infiltration," : "", has_pipes ? ",in_pipes" : ""));
   for (const Report& report : reports) {
     const Balance& volume = report.balance;
     const double expected = volume.initial + volume.inflow + volume.rain + volume.level -
                             volume.outflow - volume.infiltration;
     table.add(report.time,
-              fmt::format("{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},{}{:.4g}", volume.stored,
+              fmt::format("{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},{}{:.4g}{}", volume.stored,
                           volume.inflow, volume.rain, volume.level, volume.outflow,
                           soaks ? fmt::format("{:.10g},", volume.infiltration) : "",
-                          volume.stored - expected));
+                          volume.stored - expected,
+                          has_pipes ? fmt::format(",{:.10g}", volume.in_pipes) : ""));
   }
   return table.text();
 }
@@ -103,6 +126,8 @@ StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
   files.emplace_back("balance.csv", balance_table(scenario, tables.reports));
   if (!problem.lines.empty())
     files.emplace_back("discharges.csv", discharge_table(scenario, tables.reports));
+  if (problem.structure_count() > 0)
+    files.emplace_back("structures.csv", structure_table(scenario, tables.reports));
   return files;
 }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "input/projection.hpp"
+#include "input/section.hpp"
+
+namespace flood {
+
+// A levee as it is drawn, on the terrain's map.
+struct CrestLine {
+  MapPoints points;
+  std::vector<double> crests;  // m at each point
+};
+
+// From a section's `points` or `file`, and its `crest`. Throws InputError.
+std::vector<CrestLine> crest_lines(const Section& section, const Terrain& terrain,
+                                   Fingerprint& fingerprint);
+
+}  // namespace flood

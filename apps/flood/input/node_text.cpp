@@ -1,0 +1,68 @@
+#include "input/node_text.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace flood {
+namespace {
+
+using Json = nlohmann::json;
+
+// In the order of a row of the text.
+auto columns_of(NodeRecord& record) {
+  auto& [said, heard, given, owed, since, flow, is_on] = record.state;
+  return std::tie(record.node, record.age, said.taken, said.bed, said.depth, said.is_sent,
+                  heard.taken, heard.bed, heard.depth, heard.is_sent, given, owed, since, flow,
+                  is_on);
+}
+
+constexpr std::size_t kKeyColumns = 2;
+
+NodeRecord record_in(const Json& row) {
+  NodeRecord record;
+  std::size_t column = 0;
+  const auto read = [&](auto& value) {
+    if (column < row.size()) row.at(column++).get_to(value);
+  };
+  std::apply([&](auto&... values) { (read(values), ...); }, columns_of(record));
+  return record;
+}
+
+}  // namespace
+
+std::string describe_nodes(const Scenario& scenario, std::span<const NodeRecord> records) {
+  const Wiring wiring(scenario.problem);
+  Json parts = Json::object();
+  for (NodeRecord record : records) {
+    const auto& part =
+        *--std::ranges::upper_bound(wiring.parts, record.node, {}, &Wiring::Part::first_node);
+    record.node -= part.first_node;
+    Json row = columns_of(record);
+    while (row.size() > kKeyColumns && row.back() == 0) row.erase(row.size() - 1);
+    if (row.size() > kKeyColumns) parts[part.identity].push_back(row);
+  }
+  return Json{{"datum", scenario.datum}, {"parts", parts}}.dump();
+}
+
+std::optional<std::vector<NodeRecord>> nodes_in(const std::string& text,
+                                                const Scenario& scenario) try {
+  const Json json = Json::parse(text);
+  const auto shift = static_cast<float>(json.at("datum").get<double>() - scenario.datum);
+  const Wiring wiring(scenario.problem);
+  std::vector<NodeRecord> records;
+  for (const Wiring::Part& part : wiring.parts) {
+    for (const Json& row : json.at("parts").value(part.identity, Json::array())) {
+      NodeRecord record = record_in(row);
+      if (record.node >= part.nodes) return std::nullopt;
+      record.node += part.first_node;
+      const Index ages = record.node < wiring.links.size() ? wiring.links[record.node].delay : 0;
+      if (record.age < NodeRecord::kOwn || record.age >= ages) return std::nullopt;
+      for (Signal* signal : {&record.state.said, &record.state.heard}) signal->bed += shift;
+      records.push_back(record);
+    }
+  }
+  return records;
+} catch (const Json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace flood

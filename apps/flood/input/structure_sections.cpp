@@ -1,0 +1,197 @@
+#include "input/structure_sections.hpp"
+
+#include <cmath>
+
+#include "core/stairs.hpp"
+#include "input/crest_lines.hpp"
+#include "input/named_files.hpp"
+#include "input/places.hpp"
+#include "input/refuse.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kFarthestPoint = 1e8;  // cells from the terrain
+
+float level_at(const Section& section, std::string_view key, const Terrain& terrain) {
+  check_level(section.number(key), section.place(key));
+  return static_cast<float>(section.number(key) - terrain.datum());
+}
+
+float positive_up_to(const Section& section, std::string_view key, double most,
+                     std::string_view meaning) {
+  if (section.positive(key) > most) refuse(section.place(key), "{} is {}", key, meaning);
+  return static_cast<float>(section.number(key));
+}
+
+// The faces of a stair share the line's true length, each by how squarely it meets the line.
+void add_crests(const CrestLine& line, std::size_t end, const Terrain& terrain, Levee& levee) {
+  const Placement& map = terrain.placement();
+  const Window grid = terrain.grid();
+  const GridPoint from{map.row(line.points.y[end - 1]), map.column(line.points.x[end - 1])};
+  const GridPoint to{map.row(line.points.y[end]), map.column(line.points.x[end])};
+  const double down = to.row - from.row;
+  const double across = to.column - from.column;
+  const double length = std::sqrt(down * down + across * across);
+  walk_stair(from, to, [&](const CellFace& face, double share) {
+    if ((face.both_cells() & grid) != face.both_cells()) return;
+    const double crest = line.crests[end - 1] + share * (line.crests[end] - line.crests[end - 1]);
+    levee.crests.push_back({face, static_cast<float>(crest - terrain.datum()),
+                            static_cast<float>(std::abs(face.is_south ? across : down) / length)});
+  });
+}
+
+Pipe pipe_between_ends(const Section& section, const Terrain& terrain) {
+  const Window from = point_cell(section, "from", terrain);
+  const Window to = point_cell(section, "to", terrain);
+  if (from == to) {
+    refuse(section.place("to"),
+           "from and to lie in one cell, so no water would move. Put them at least {:.6g} apart.",
+           terrain.placement().cell_width);
+  }
+  return {.ends = {{{from.top, from.left}, {to.top, to.left}}}};
+}
+
+double seconds_into_run(const Section& section, std::string_view key, const Section& top,
+                        std::optional<Instant> start) {
+  if (section.has_number(key)) return section.number(key);
+  const Instant moment = date_at(section, key, top);
+  if (!start) refuse_dates_without_start(section.place(key));
+  return std::chrono::duration<double>(moment - *start).count();
+}
+
+Requirement somewhere(std::function<bool(const Window& cells)> holds, std::string place,
+                      std::string complaint) {
+  const auto search = [holds = std::move(holds)](const Window& cells) {
+    return holds(cells) ? Finding{Finding::kEnough} : Finding();
+  };
+  return {{search}, [place = std::move(place), complaint = std::move(complaint)](auto found) {
+            if (!found[0].exists()) refuse(place, "{}", complaint);
+          }};
+}
+
+float highest_ground(const Field& bed, const Window& cells) {
+  std::vector<float> heights(cells.size());
+  if (!cells.empty()) bed(cells, heights);
+  std::erase(heights, kWall);
+  return heights.empty() ? -kWall : std::ranges::max(heights);
+}
+
+}  // namespace
+
+Levee read_levee(const Section& section, const Terrain& terrain, Fingerprint& fingerprint) {
+  Levee levee;
+  if (section.has("coefficient")) {
+    levee.coefficient =
+        positive_up_to(section, "coefficient", 2.5,
+                       "C of Q = C L H^1.5 in metres, such as 1.7. Divide one for feet by 1.811");
+  }
+  const Placement& map = terrain.placement();
+  const std::string place = section.place(section.has("file") ? "file" : "points");
+  for (const CrestLine& line : crest_lines(section, terrain, fingerprint)) {
+    for (std::size_t point = 0; point < line.crests.size(); ++point) {
+      const double x = line.points.x[point];
+      const double y = line.points.y[point];
+      if (!(std::abs(map.column(x)) + std::abs(map.row(y)) < kFarthestPoint))
+        refuse(place, "x = {}, y = {} is far from {}", x, y, span_of(terrain));
+      if (point > 0) add_crests(line, point, terrain, levee);
+    }
+  }
+  if (levee.crests.empty()) {
+    refuse(place, "this runs between no two cells of {} Its lines must be at least a cell long.",
+           span_of(terrain));
+  }
+  return levee;
+}
+
+Pipe read_culvert(const Section& section, const Terrain& terrain) {
+  Pipe pipe = pipe_between_ends(section, terrain);
+  for (const char* key : {"width", "height"}) section.require_at_most_one("diameter", key);
+  Culvert culvert{.is_round = !section.has("width") && !section.has("height"),
+                  .has_flap = section.flag("flap", false)};
+  const auto size = [&](const char* key) {
+    return positive_up_to(section, culvert.is_round ? "diameter" : key, 25,
+                          "in metres, such as 0.6, and at most 25");
+  };
+  culvert.width = size("width");
+  culvert.height = size("height");
+  const double across = section.numbers("to")[0] - section.numbers("from")[0];
+  const double up = section.numbers("to")[1] - section.numbers("from")[1];
+  culvert.length =
+      static_cast<float>(section.has("length") ? section.positive("length")
+                                               : std::sqrt(across * across + up * up) *
+                                                     terrain.placement().metres_per_unit);
+  if (section.has("invert")) culvert.invert = level_at(section, "invert", terrain);
+  if (section.has("loss")) culvert.loss = static_cast<float>(section.positive("loss"));
+  if (section.has("manning")) {
+    culvert.manning =
+        positive_up_to(section, "manning", 1, "Manning's n, such as 0.013, not its inverse");
+  }
+  pipe.kind = culvert;
+  return pipe;
+}
+
+Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds) {
+  Pipe pipe = pipe_between_ends(section, terrain);
+  Pump pump{feeds.series(section, kDischarge, Adjustment::of(section))};
+  if (section.has("start_level") || section.has("stop_level")) {
+    pump.levels = {level_at(section, "start_level", terrain),
+                   level_at(section, "stop_level", terrain)};
+    if (pump.levels->stop_level >= pump.levels->start_level) {
+      refuse(
+          section.place("stop_level"),
+          "stop_level must be below start_level. Both are of the water that the pump draws from.");
+    }
+  }
+  pipe.kind = std::move(pump);
+  return pipe;
+}
+
+Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
+                   std::optional<Instant> start) {
+  section.require_at_most_one("start", "level");
+  Breach breach{.cells = strip_cells(section, terrain),
+                .duration = section.number("duration"),
+                .bottom = level_at(section, "bottom", terrain)};
+  if (breach.duration < 0)
+    refuse(section.place("duration"), "duration is the seconds that it takes to open, or 0");
+  if (section.has("level")) {
+    breach.level = level_at(section, "level", terrain);
+  } else if (section.has("start")) {
+    breach.start = seconds_into_run(section, "start", top, start);
+  } else {
+    refuse(section.place(), "a breach needs a start, or a level of the water that sets it off");
+  }
+  return breach;
+}
+
+Requirement stands_above_ground(const Levee& levee, const Terrain& terrain, std::string place) {
+  const auto holds = [crests = std::make_shared<const std::vector<Crest>>(levee.crests),
+                      bed = terrain.bed()](const Window& cells) {
+    return std::ranges::any_of(*crests, [&](const Crest& crest) {
+      if (!cells.contains(crest.face.row, crest.face.column)) return false;
+      std::array<float, 2> sides{};
+      bed(crest.face.both_cells(), sides);
+      return crest.height > std::ranges::max(sides);
+    });
+  };
+  return somewhere(holds, std::move(place),
+                   "its crest is nowhere above the ground, so it would hold no water back. Give "
+                   "the crest's level on the terrain's datum, and not its height over the ground.");
+}
+
+Requirement lowers_something(const Breach& breach, const Problem& problem, std::string place) {
+  const bool lowers_crest = std::ranges::any_of(problem.levees, [&](const Levee& levee) {
+    return std::ranges::any_of(levee.crests, [&](const Crest& crest) {
+      return breach.takes(crest.face) && crest.height > breach.bottom;
+    });
+  });
+  const auto holds = [=, bed = problem.bed](const Window& cells) {
+    return lowers_crest || highest_ground(bed, breach.cells & cells) > breach.bottom;
+  };
+  return somewhere(holds, std::move(place),
+                   "no ground or crest in its box stands above its bottom. Put the box on the "
+                   "levee, and give the bottom's level on the terrain's datum.");
+}
+
+}  // namespace flood

@@ -1,0 +1,20 @@
+// A scenario's sections on structures, which get no names here. All calls throw InputError.
+#pragma once
+
+#include "input/feed_reader.hpp"
+#include "input/terrain.hpp"
+
+namespace flood {
+
+Levee read_levee(const Section& section, const Terrain& terrain, Fingerprint& fingerprint);
+Pipe read_culvert(const Section& section, const Terrain& terrain);
+Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds);
+Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
+                   std::optional<Instant> start);
+
+// A structure that would do nothing, as when its height is given from the ground, is refused.
+// `place` is its section's.
+Requirement stands_above_ground(const Levee& levee, const Terrain& terrain, std::string place);
+Requirement lowers_something(const Breach& breach, const Problem& problem, std::string place);
+
+}  // namespace flood

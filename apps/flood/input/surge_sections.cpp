@@ -1,0 +1,133 @@
+#include "input/surge_sections.hpp"
+
+#include "core/air.hpp"
+#include "input/named_files.hpp"
+#include "input/refuse.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kGreatestDrag = 0.02;
+
+// So that a gap in a late grid does not end a forecast that has run for a day.
+Requirement whole_grids(const AirPlan& plan, std::vector<double> times) {
+  const auto read = [plan, times = std::move(times)](const Window& cells) {
+    Air air(plan);
+    for (const double time : times) air.weather({.start = time}, cells);
+    return Finding();
+  };
+  return {{read}, [](std::span<const Finding>) {}};
+}
+
+}  // namespace
+
+SurgeSections::SurgeSections(const Section& top, const Terrain& terrain, FeedReader& feeds,
+                             Fingerprint& fingerprint, Scenario& scenario)
+    : top_(top),
+      terrain_(terrain),
+      feeds_(feeds),
+      fingerprint_(fingerprint),
+      scenario_(scenario),
+      globe_(terrain) {}
+
+void SurgeSections::read_coriolis() {
+  plan_.has_coriolis = top_.has_table("coriolis") || top_.flag("coriolis", false);
+  if (!plan_.has_coriolis) return;
+  if (top_.has_table("coriolis")) {
+    const double latitude = top_.table("coriolis", {"latitude"}).number("latitude");
+    if (std::abs(latitude) > 90)
+      refuse(top_.place("coriolis"), "latitude is in degrees, from -90 in the south to 90");
+    return globe_.set_latitude(latitude);
+  }
+  if (!globe_.is_placed()) {
+    refuse(top_.place("coriolis"),
+           "the terrain has no coordinate system, and so no latitude. State its crs, or write "
+           "coriolis = {{ latitude = 52 }}");
+  }
+  globe_.find_latitudes(top_.place("coriolis"));
+}
+
+void SurgeSections::read_wind(const Section& section) {
+  if (plan_.wind)
+    refuse(section.place(),
+           "a scenario has one wind. If it varies from place to place, give grids.");
+  for (const char* polar : {"speed", "direction", "offset"}) {
+    for (const char* part : {"east", "north"}) section.require_at_most_one(part, polar);
+  }
+  Wind wind{.is_polar = !section.has("east") && !section.has("north")};
+  if (section.has("drag")) {
+    if (section.positive("drag") > kGreatestDrag)
+      refuse(section.place("drag"), "drag is the whole coefficient, such as 0.002");
+    wind.drag = static_cast<float>(section.number("drag"));
+  }
+  const Adjustment adjustment = Adjustment::of(section);
+  wind.parts = {
+      value(section, wind.is_polar ? kWindSpeed : kEastWind, adjustment),
+      wind.is_polar ? value(section, kWindDirection, {}) : value(section, kNorthWind, adjustment)};
+  if (wind.is_polar) own_axes_.reset();
+  // Axes with no coordinate system are the terrain's.
+  if (globe_.is_placed() && !(own_axes_ && own_axes_->IsEmpty()))
+    globe_.find_north(own_axes_.value_or(OGRSpatialReference()), section.place());
+  plan_.wind = std::move(wind);
+}
+
+void SurgeSections::read_pressure(const Section& section) {
+  if (plan_.pressure) {
+    refuse(section.place(),
+           "a scenario has one pressure. If it varies from place to place, give grids.");
+  }
+  Adjustment adjustment = Adjustment::of(section);
+  adjustment.offset += (1 - adjustment.factor) * kStandardPressure;
+  plan_.pressure = value(section, kPressure, adjustment);
+  const auto follows = [](const Section& level) { return level.has("reference_pressure"); };
+  if (!plan_.pressure->grids && std::ranges::none_of(top_.sections("level"), follows)) {
+    refuse(section.place("pressure"),
+           "a pressure that is the same everywhere moves no water by itself. Give grids, or add "
+           "reference_pressure = {} to the [[level]] of a sea that is to follow it.",
+           kStandardPressure);
+  }
+}
+
+AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
+                              const Adjustment& adjustment) {
+  if (!names_grids(section, quantity.key)) return {feeds_.series(section, quantity, adjustment)};
+  AirFile file = air_file(section, quantity.key);
+  file.start = scenario_.start;
+  file.adjustment = adjustment;
+  const Problem& problem = scenario_.problem;
+  OpenAirGrids open =
+      open_air_grids(file, quantity, terrain_, problem.start_time, problem.duration, fingerprint_);
+  if (open.own_axes && &quantity != &kPressure) own_axes_ = open.own_axes;
+  return {.grids = std::move(open.grids)};
+}
+
+void SurgeSections::finish() {
+  if (!plan_.acts()) return;
+  globe_.add_to(fingerprint_);
+  plan_.globe = globe_;
+  Problem& problem = scenario_.problem;
+  std::vector<double> times;
+  for_each_value(plan_, [&](const AirValue& value) {
+    if (!value.grids) return;
+    times.push_back(problem.start_time);
+    std::ranges::copy_if(value.grids->times, std::back_inserter(times), [&](double time) {
+      return time > problem.start_time && time < problem.duration;
+    });
+  });
+  std::ranges::sort(times);
+  if (!times.empty()) problem.requirements.push_back(whole_grids(plan_, std::move(times)));
+}
+
+void read_sea_keys(const Section& section, const Section& top, Level& level) {
+  level.is_open = section.flag("open", false);
+  if (level.is_open && section.has("mask"))
+    refuse(section.place("open"), "only an edge can be open. Give an edge in place of the mask.");
+  if (!section.has("reference_pressure")) return;
+  const std::string place = section.place("reference_pressure");
+  level.reference_pressure = section.number("reference_pressure");
+  if (!kPressure.can_be(*level.reference_pressure))
+    refuse(place, "reference_pressure is in hPa, such as {}", kStandardPressure);
+  if (!top.has("pressure")) refuse(place, "add a [[pressure]] for this level to follow");
+}
+
+}  // namespace flood

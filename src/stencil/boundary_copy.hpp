@@ -1,18 +1,18 @@
 // Cells as they were at the end of a superstep, where their team has run on into the next. With the
-// canvas's other cells they make up what a save holds.
+// storage's other cells they make up what a save holds.
 #pragma once
 
-#include "stencil/canvas.hpp"
+#include "stencil/field_storage.hpp"
 
 namespace polder::stencil {
 
 class BoundaryCopy {
  public:
-  explicit BoundaryCopy(const Canvas& canvas) : canvas_(canvas) {}
+  explicit BoundaryCopy(const FieldStorage& storage) : storage_(storage) {}
 
-  // Of every field and record, so many steps after the canvas's present.
+  // Of every field and record, so many steps after the storage's present.
   void add(const Box3& box, Index steps_ahead);
-  void put_back() const;  // as the canvas's present
+  void put_back() const;  // as the storage's present
   void clear();           // keeps the memory, since fresh pages are dear
 
   // `cells` has the rows of `box` of that field, end to end. Overwrites those that it has.
@@ -25,7 +25,7 @@ class BoundaryCopy {
     std::size_t start = 0;
   };
 
-  const Canvas& canvas_;
+  const FieldStorage& storage_;
   std::vector<Piece> pieces_;
   Pages memory_;
   std::size_t used_bytes_ = 0;

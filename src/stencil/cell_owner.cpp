@@ -32,8 +32,8 @@ CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams,
       stride_(stride),
       threads_(threads),
       networks_(grid, networks),
-      canvas_(grid, fields, networks_, teams.count() > 1, threads_),
-      rest_map_(grid, canvas_, threads_) {
+      storage_(grid, fields, networks_, teams.count() > 1, threads_),
+      rest_map_(grid, storage_, threads_) {
   join(teams);
 }
 
@@ -44,15 +44,15 @@ void CellOwner::join(const Teams& teams) {
 
 // Cuts swing back, so a margin saves loading the same constants again and again.
 void CellOwner::hold(const Box3& needed) {
-  if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
-  canvas_.hold(grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3)));
-  rest_map_.cover_canvas();
+  if (storage_.is_laid_out() && storage_.cells().covers(needed)) return;
+  storage_.hold(grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3)));
+  rest_map_.cover_storage();
 }
 
 core::RawSlice CellOwner::own() {
   hold(box());
   rest_map_.forget(box());
-  core::RawSlice slice = canvas_.slice(box());
+  core::RawSlice slice = storage_.slice(box());
   slice.next = slice.now;
   slice.purpose = core::RawSlice::Purpose::kOwn;
   return slice;
@@ -60,7 +60,7 @@ core::RawSlice CellOwner::own() {
 
 void CellOwner::run(const Stint& stint, void (LegRunner::*work)()) {
   if (!watches_reach_ || stint.rules.has_checked_views) return (LegRunner(*this, stint).*work)();
-  ReachWatch watch(stint.grid, canvas_, stint.rules);
+  ReachWatch watch(stint.grid, storage_, stint.rules);
   const Stint watched{stint.step, watch.rules(),   stint.grid,
                       stint.legs, stint.prospects, stint.later_legs};
   (LegRunner(*this, watched).*work)();
@@ -88,12 +88,12 @@ void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& 
 }
 
 std::optional<PlannerTree::State> CellOwner::plans() const {
-  return planners_ && canvas_.is_laid_out() ? std::optional(planners_->state()) : std::nullopt;
+  return planners_ && storage_.is_laid_out() ? std::optional(planners_->state()) : std::nullopt;
 }
 
 std::vector<Bytes> CellOwner::pack_cells(Packer& packer) {
   const Manifest cells{{}, box(), box()};
-  return std::move(packer.pack(canvas_, 0, {&cells, 1}, threads_, &boundary_copy_).front());
+  return std::move(packer.pack(storage_, 0, {&cells, 1}, threads_, &boundary_copy_).front());
 }
 
 void CellOwner::load(PlannerTree::State plans, Bytes cells, Bytes networks) {
@@ -101,7 +101,7 @@ void CellOwner::load(PlannerTree::State plans, Bytes cells, Bytes networks) {
   planners_.value().restore(std::move(plans));
   own();
   const Manifest whole{{}, box(), box()};
-  unpack(canvas_, 0, {&whole, 1}, cut_into_forms(canvas_, whole, cells), threads_);
+  unpack(storage_, 0, {&whole, 1}, cut_into_forms(storage_, whole, cells), threads_);
   networks_.unpack({grid_, 0, box(), box()}, networks);
 }
 
@@ -109,8 +109,8 @@ std::uint64_t CellOwner::digest_of_sample(std::uint64_t seed) const {
   constexpr int kRows = 8;
   constexpr Index kMostColumns = 1024;
   const Box3& box = itinerary_.own.box;
-  if (!canvas_.is_laid_out() || box.empty()) return 0;
-  const core::RawSlice cells = canvas_.slice(box);
+  if (!storage_.is_laid_out() || box.empty()) return 0;
+  const core::RawSlice cells = storage_.slice(box);
   const Index columns = std::min(box.extent(2), kMostColumns);
   std::mt19937_64 random(seed);
   const auto draw = [&](Index choices) { return static_cast<Index>(random() % choices); };
@@ -118,8 +118,8 @@ std::uint64_t CellOwner::digest_of_sample(std::uint64_t seed) const {
   for (int row = 0; row < kRows; ++row) {
     const Point3 first{draw(box.extent(0)), draw(box.extent(1)), draw(box.extent(2) - columns + 1)};
     for (std::size_t field = 0; field < cells.now.size(); ++field) {
-      if (canvas_.fields()[field].kind == core::FieldKind::kConstant) continue;
-      const std::size_t size = canvas_.element_bytes(field);
+      if (storage_.fields()[field].kind == core::FieldKind::kConstant) continue;
+      const std::size_t size = storage_.element_bytes(field);
       const Point3 begin = plus(box.begin, first);
       const std::byte* held = cells.now[field] + cells.addressing.offset(begin) * size;
       std::vector<std::byte> run(held, held + columns * size);

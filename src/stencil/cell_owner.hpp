@@ -2,7 +2,7 @@
 #pragma once
 
 #include "model/environment.hpp"
-#include "stencil/cargo.hpp"
+#include "stencil/packed_cells.hpp"
 #include "stencil/planner_tree.hpp"
 #include "stencil/run_ahead.hpp"
 
@@ -29,10 +29,10 @@ class CellOwner {
   const Box3& box() const { return itinerary_.own.box; }
   void lay_out() { hold(box()); }
   core::RawSlice own();
-  void load_constants() { canvas_.load_constants(); }
+  void load_constants() { storage_.load_constants(); }
 
   // The next rules may see rest elsewhere.
-  void forget_rest() { rest_map_.forget(canvas_.cells()); }
+  void forget_rest() { rest_map_.forget(storage_.cells()); }
 
   // With their exchanges. Cuts may jump only where no team can have run ahead.
   void take(const Stint& stint);
@@ -69,10 +69,10 @@ class CellOwner {
   Itinerary itinerary_;                  // of the present leg
   PaceMeter meter_;
   Networks networks_;
-  Canvas canvas_;
+  FieldStorage storage_;
   RestMap rest_map_;
   std::deque<Pyramid> pyramids_;  // of the legs that are prepared, from the present one
-  BoundaryCopy boundary_copy_{canvas_};
+  BoundaryCopy boundary_copy_{storage_};
   Packer packer_;
   Index legs_taken_ = 0;
   bool watches_reach_ = is_set(kCheckReachVariable);

@@ -4,7 +4,7 @@
 // until it is heard. So it stays among the cells from which its hearer follows, and every order of
 // steps that is right for the cells is right for it. It belongs to the team that holds its place.
 //
-// A value is named by its birth: the steps from the canvas's present until it has been set.
+// A value is named by its birth: the steps from the storage's present until it has been set.
 #pragma once
 
 #include "stencil/zones.hpp"

@@ -38,7 +38,7 @@ void Exchange::Dealings::add(int rank, const Passage& passage) {
 }
 
 void Exchange::send(core::Worker& worker, core::StepId step,
-                    std::span<const std::vector<Bytes>> cargo, const PlannerTree::Post& post) {
+                    std::span<const std::vector<Bytes>> packed, const PlannerTree::Post& post) {
   std::map<int, std::vector<Bytes>> parts;  // by rank
   for (const int rank : out_.ranks) parts[rank] = {Bytes{}};
   std::map<int, std::string> notes;
@@ -46,11 +46,11 @@ void Exchange::send(core::Worker& worker, core::StepId step,
     parts[rank] = {bytes_in(notes[rank] = encode(to_rank).header)};
   }
   for (const Passage& passage : out_.passages) values_.push_back(networks_.pack(passage));
-  for (std::size_t at = 0; at < cargo.size(); ++at) {
+  for (std::size_t at = 0; at < packed.size(); ++at) {
     parts[out_.ranks[at]].push_back(bytes_in(values_[at]));
   }
-  for (std::size_t at = 0; at < cargo.size(); ++at) {
-    std::ranges::copy(cargo[at], std::back_inserter(parts[out_.ranks[at]]));
+  for (std::size_t at = 0; at < packed.size(); ++at) {
+    std::ranges::copy(packed[at], std::back_inserter(parts[out_.ranks[at]]));
   }
 
   std::vector<core::Packet> packets;

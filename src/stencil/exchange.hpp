@@ -2,7 +2,7 @@
 // notes.
 #pragma once
 
-#include "stencil/cargo.hpp"
+#include "stencil/packed_cells.hpp"
 #include "stencil/planner_tree.hpp"
 
 namespace polder::stencil {
@@ -17,9 +17,9 @@ class Exchange {
   // With which this team, and those that send it cells, begin the leg.
   std::span<const Box3> boxes() const { return boxes_; }
 
-  // `cargo` has the packed cells of each outgoing manifest, which must last until open().
+  // `packed` has the packed cells of each outgoing manifest, which must last until open().
   void send(core::Worker& worker, core::StepId step,
-            std::span<const std::vector<core::Bytes>> cargo, const PlannerTree::Post& post);
+            std::span<const std::vector<core::Bytes>> packed, const PlannerTree::Post& post);
 
   // Gives the networks their values, and any planners their notes. Returns the packed cells.
   std::vector<core::Bytes> open(std::vector<core::Packet> packets,

@@ -4,8 +4,8 @@
 #include <fmt/ranges.h>
 
 #include "polder/error.hpp"
-#include "stencil/cargo.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
+#include "stencil/packed_cells.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -93,14 +93,14 @@ void Inheritance::assign(std::size_t field, const core::FieldSpec& heir, std::st
   sources_[field] = saved - saved_fields_.begin();
 }
 
-std::vector<Bytes> Inheritance::split_by_field(Bytes cargo, const Box3& box) const {
+std::vector<Bytes> Inheritance::split_by_field(Bytes packed, const Box3& box) const {
   std::vector<Bytes> parts;
   for (const SavedField& field : saved_fields_) {
-    if (cargo.empty() && !box.empty()) break;
-    parts.push_back(cargo.first(length_of_field(box, field.element_bytes, cargo)));
-    cargo = cargo.subspan(parts.back().size());
+    if (packed.empty() && !box.empty()) break;
+    parts.push_back(packed.first(length_of_field(box, field.element_bytes, packed)));
+    packed = packed.subspan(parts.back().size());
   }
-  if (parts.size() == saved_fields_.size() && cargo.empty()) return parts;
+  if (parts.size() == saved_fields_.size() && packed.empty()) return parts;
   throw UsageError(fmt::format(
       "cannot tell which fields of the save belong to stencil '{}', since they have no names and "
       "were declared among another stencil's",

@@ -34,7 +34,7 @@ class Inheritance {
   void find_fields(std::span<const core::SavedState> later_states);
   std::string translate(std::string_view saved, std::span<const core::FieldSpec> fields,
                         const Reader& reader) const;
-  std::vector<Bytes> split_by_field(Bytes cargo, const Box3& box) const;
+  std::vector<Bytes> split_by_field(Bytes packed, const Box3& box) const;
 
   std::string stencil_;
   std::function<std::string()> cells_;

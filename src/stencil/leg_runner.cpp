@@ -100,26 +100,26 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   const core::Effort before = effort_;
   const Leg leg = pyramids_.front().leg;
   const Move own = owner_.itinerary_.own;
-  Canvas& canvas = owner_.canvas_;
+  FieldStorage& storage = owner_.storage_;
   const Zones zones(stint_.grid, leg.steps);
   std::array<Zone, 2> rim_and_core = zones.rim_and_core(own.box, own.next);
   const Box3 done = pyramids_.front().base;
-  const Onsets onsets = widen(0, own.box, rim_and_core);
-  const Onsets settling = owner_.rest_map_.settling(pyramids_.front().findings);
-  if (is_at_start()) check_reach(done, onsets);
+  const FirstActiveSteps first_steps = widen(0, own.box, rim_and_core);
+  const FirstActiveSteps settling = owner_.rest_map_.settling(pyramids_.front().findings);
+  if (is_at_start()) check_reach(done, first_steps);
   Exchange exchange(zones, owner_.itinerary_, owner_.networks_);
-  const auto post = has_peers() ? owner_.planners_->write(observe_report(onsets), prospects)
+  const auto post = has_peers() ? owner_.planners_->write(observe_report(first_steps), prospects)
                                 : PlannerTree::Post{};
   if (is_at_start()) owner_.boundary_copy_.clear();  // a save's footprint has ended by now
   // Or what is sent of the other buffer would depend on the past, and differ in a replay.
-  for (const Box3& cells : zones.lowest_stair(own.box)) canvas.mirror(cells);
+  for (const Box3& cells : zones.lowest_stair(own.box)) storage.mirror(cells);
   time_.book(effort_.planning);
 
-  step(0, rim_and_core[0], onsets, settling);
-  auto cargo = owner_.packer_.pack(canvas, leg.steps, exchange.outgoing(), owner_.threads_);
+  step(0, rim_and_core[0], first_steps, settling);
+  auto packed = owner_.packer_.pack(storage, leg.steps, exchange.outgoing(), owner_.threads_);
   time_.book(effort_.packing);
-  const auto send = [&] { exchange.send(owner_.worker_, stint_.step, cargo, post); };
-  step(0, rim_and_core[1], onsets, settling, [&] { time_.step_aside(effort_.packing, send); });
+  const auto send = [&] { exchange.send(owner_.worker_, stint_.step, packed, post); };
+  step(0, rim_and_core[1], first_steps, settling, [&] { time_.step_aside(effort_.packing, send); });
 
   // Only now, as the next box may be far away, and all that it lacks has been packed.
   std::chrono::nanoseconds moving{};
@@ -139,21 +139,21 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
 }
 
 // Where the pyramid is not yet `done`, so that all cells are of one step.
-void LegRunner::check_reach(const Box3& done, const Onsets& onsets) const {
+void LegRunner::check_reach(const Box3& done, const FirstActiveSteps& first_steps) const {
   const Leg& leg = pyramids_.front().leg;
   const std::vector<Box3> flat = difference({&owner_.box(), 1}, {&done, 1});
   if (leg.steps == 0 || stint_.rules.has_checked_views || flat.empty()) return;
   refuse_overreach(
       owner_.worker_, stint_.grid,
-      find_overreach(stint_.grid, owner_.canvas_, std::ranges::max(flat, {}, &Box3::size), onsets,
-                     stint_.rules, leg.first));
+      find_overreach(stint_.grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size),
+                     first_steps, stint_.rules, leg.first));
 }
 
 // Where cells rest follows from when they were looked at, which a replay does not repeat.
-LoadReport LegRunner::observe_report(const Onsets& onsets) {
+LoadReport LegRunner::observe_report(const FirstActiveSteps& first_steps) {
   if (is_at_start()) {
     report_.box = owner_.box();
-    const auto look = [&] { return activity_in(stint_.grid, report_.box, onsets); };
+    const auto look = [&] { return activity_in(stint_.grid, report_.box, first_steps); };
     report_.activity = stint_.rules.rests ? observe(owner_.worker_, stint_.step, look) : look();
   }
   report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
@@ -170,7 +170,7 @@ RestMap::Survey LegRunner::survey(std::size_t pyramid) const {
           pyramids_[pyramid].stirred};
 }
 
-Onsets LegRunner::widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones) {
+FirstActiveSteps LegRunner::widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones) {
   Pyramid& grown = pyramids_[pyramid];
   const Box3 old = std::exchange(grown.base, base);
   if (!old.empty()) {
@@ -186,13 +186,13 @@ Onsets LegRunner::widen(std::size_t pyramid, const Box3& base, std::span<Zone> z
   return owner_.rest_map_.survey_base(survey(pyramid), owner_.box(), pieces, grown.findings);
 }
 
-void LegRunner::step(std::size_t pyramid, const Zone& zone, const Onsets& onsets,
-                     const Onsets& settling, const std::function<void()>& errand) {
+void LegRunner::step(std::size_t pyramid, const Zone& zone, const FirstActiveSteps& first_steps,
+                     const FirstActiveSteps& settling, const std::function<void()>& errand) {
   const Leg& leg = pyramids_[pyramid].leg;
   time_.step([&] {
-    Sweep sweep(stint_.grid, owner_.canvas_, stint_.rules, leg, survey(pyramid).steps_ahead,
+    Sweep sweep(stint_.grid, owner_.storage_, stint_.rules, leg, survey(pyramid).steps_ahead,
                 pyramids_[pyramid].watched);
-    sweep.step(zone, onsets, settling, owner_.threads_, errand);
+    sweep.step(zone, first_steps, settling, owner_.threads_, errand);
     effort_.useful_cells += sweep.useful_cells();
     effort_.repeated_cells += sweep.repeated_cells();
     lap_.stepped_cells += sweep.useful_cells();
@@ -222,10 +222,10 @@ bool LegRunner::grow_a_pyramid(const Box3& next) {
   if (!growth) return false;
   const auto& [at, base] = *growth;
   Zone zone{{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base};
-  const Onsets onsets = widen(at, base, {&zone, 1});
-  const Onsets settling = owner_.rest_map_.settling(pyramids_[at].findings);
+  const FirstActiveSteps first_steps = widen(at, base, {&zone, 1});
+  const FirstActiveSteps settling = owner_.rest_map_.settling(pyramids_[at].findings);
   time_.book(effort_.planning);
-  step(at, zone, onsets, settling);
+  step(at, zone, first_steps, settling);
   return true;
 }
 
@@ -236,21 +236,21 @@ void LegRunner::fill_gaps(const Zones& zones, const Exchange& exchange,
     rest_map.forget(manifest.flat);
     for (const Box3& flight : manifest.staircase) rest_map.forget(flight);
   }
-  unpack(owner_.canvas_, pyramids_.front().leg.steps, exchange.incoming(), forms, owner_.threads_);
+  unpack(owner_.storage_, pyramids_.front().leg.steps, exchange.incoming(), forms, owner_.threads_);
   time_.book(effort_.packing);
   const Box3& next = owner_.itinerary_.own.next;
-  const Onsets onsets =
+  const FirstActiveSteps first_steps =
       rest_map.survey_staircases(survey(0), zones.under_gaps(exchange.boxes(), next));
   time_.book(effort_.planning);
-  const Onsets all(stint_.grid);  // nothing is known of the past of others' cells
-  step(0, zones.gaps(exchange.boxes(), next), onsets, all);
+  const FirstActiveSteps all(stint_.grid);  // nothing is known of the past of others' cells
+  step(0, zones.gaps(exchange.boxes(), next), first_steps, all);
 }
 
 void LegRunner::end_leg() {
   const Index steps = pyramids_.front().leg.steps;
   const Move own = owner_.itinerary_.own;
   pyramids_.pop_front();
-  owner_.canvas_.pass(steps);
+  owner_.storage_.pass(steps);
   owner_.itinerary_ =
       owner_.planners_ ? owner_.planners_->itinerary() : Itinerary{{own.rank, own.next, own.next}};
   POLDER_ASSERT(owner_.box() == own.next);

@@ -20,16 +20,16 @@ class LegRunner {
   void add_pyramids(std::span<const Leg> legs);
   Box3 cells_within(Index moves) const;
   void prepare_from(std::size_t pyramid);
-  void check_reach(const Box3& done, const Onsets& onsets) const;
+  void check_reach(const Box3& done, const FirstActiveSteps& first_steps) const;
   bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
   bool is_at_start() const { return pyramids_.front().leg.first == stint_.legs.front().first; }
   void take_leg(std::span<const Prospect> prospects);
-  LoadReport observe_report(const Onsets& onsets);
+  LoadReport observe_report(const FirstActiveSteps& first_steps);
 
   // Gives the pyramid a wider base, and takes what it had before out of the `zones`.
-  Onsets widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones);
-  void step(std::size_t pyramid, const Zone& zone, const Onsets& onsets, const Onsets& settling,
-            const std::function<void()>& errand = {});
+  FirstActiveSteps widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones);
+  void step(std::size_t pyramid, const Zone& zone, const FirstActiveSteps& first_steps,
+            const FirstActiveSteps& settling, const std::function<void()>& errand = {});
 
   std::vector<core::Packet> run_ahead_until_packets_come(const Box3& next);
   bool grow_a_pyramid(const Box3& next);

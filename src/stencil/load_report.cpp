@@ -81,8 +81,8 @@ Pace mean_pace(std::span<const LoadReport> reports) {
 
 }  // namespace
 
-Activity activity_in(const Grid& grid, const Box3& box, const Onsets& onsets) {
-  return activity_by(grid, box, [&](const Box3& part) { return onsets.moving_share(part); });
+Activity activity_in(const Grid& grid, const Box3& box, const FirstActiveSteps& first_steps) {
+  return activity_by(grid, box, [&](const Box3& part) { return first_steps.moving_share(part); });
 }
 
 LoadReport summary_of(const Grid& grid, std::span<const LoadReport> reports) {

@@ -4,14 +4,14 @@
 #include <chrono>
 
 #include "stencil/cuts.hpp"
-#include "stencil/onsets.hpp"
+#include "stencil/first_active_steps.hpp"
 
 namespace polder::stencil {
 
 // How much of each part of a box is stepped, from 0 to 255.
 using Activity = std::array<std::uint8_t, 64>;
 
-Activity activity_in(const Grid& grid, const Box3& box, const Onsets& onsets);
+Activity activity_in(const Grid& grid, const Box3& box, const FirstActiveSteps& first_steps);
 
 struct Pace {
   float speed = 0;  // cells a second, or 0 if there were too few to tell

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "stencil/sketch.hpp"
+#include "stencil/scratch_cells.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -15,22 +15,22 @@ constexpr int kMostTrials = 4;
 // As a number of any type it is large, and finite.
 constexpr std::byte kOtherFiller{0x45};
 
-// In cells, by the number of dimensions. A read that goes further is beyond the sketch's memory.
+// In cells, by the number of dimensions. A read that goes further is beyond the scratch's memory.
 constexpr std::array<Index, 4> kWideMargins{0, 0, 256, 16};
 
-// Two sketches of a slice, with different values beyond the reach.
+// Two copies of a slice, with different values beyond the reach.
 class Probe {
  public:
-  Probe(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells, Index margin)
-      : sketches_{Sketch(grid, canvas, without_records(cells), {}, margin),
-                  Sketch(grid, canvas, without_records(cells), kOtherFiller, margin)} {}
+  Probe(const Grid& grid, const FieldStorage& storage, const core::RawSlice& cells, Index margin)
+      : scratches_{ScratchCells(grid, storage, without_records(cells), {}, margin),
+                   ScratchCells(grid, storage, without_records(cells), kOtherFiller, margin)} {}
 
   bool overreaches(const Box3& part, const core::RawRules& rules) {
     const auto outcome = [&](std::size_t which) {
-      Sketch& sketch = sketches_.at(which);
-      sketch.narrow_to(part);
-      rules.kernel(sketch.slice());
-      return sketch.next_values();
+      ScratchCells& scratch = scratches_.at(which);
+      scratch.narrow_to(part);
+      rules.kernel(scratch.slice());
+      return scratch.next_values();
     };
     const std::vector<std::byte> first = outcome(0);
     const std::vector<std::byte> second = outcome(1);
@@ -44,13 +44,13 @@ class Probe {
     return cells;
   }
 
-  std::array<Sketch, 2> sketches_;
+  std::array<ScratchCells, 2> scratches_;
 };
 
 // A read beyond the reach is so along some axis, and shows in a layer one cell thick across that.
-std::optional<Point3> search_all(const Grid& grid, const Canvas& canvas,
+std::optional<Point3> search_all(const Grid& grid, const FieldStorage& storage,
                                  const core::RawSlice& cells, const core::RawRules& rules) {
-  Probe probe(grid, canvas, cells, kWideMargins.at(3 - grid.first_axis));
+  Probe probe(grid, storage, cells, kWideMargins.at(3 - grid.first_axis));
   std::optional<Point3> found;
   for (std::size_t axis = grid.first_axis; axis < 3; ++axis) {
     for (Index at = cells.box.begin[axis]; at < cells.box.end[axis] && !found; ++at) {
@@ -68,19 +68,20 @@ std::optional<Point3> search_all(const Grid& grid, const Canvas& canvas,
 
 }  // namespace
 
-std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, const Box3& box,
-                                     const Onsets& onsets, const core::RawRules& rules,
-                                     Index step) {
+std::optional<Point3> find_overreach(const Grid& grid, const FieldStorage& storage, const Box3& box,
+                                     const FirstActiveSteps& first_steps,
+                                     const core::RawRules& rules, Index step) {
   std::minstd_rand random(step + 1);
   for (int draws = 0, trials = 0; !box.empty() && draws < kMostDraws && trials < kMostTrials;
        ++draws) {
     Point3 at = box.begin;
     for (std::size_t axis = 0; axis < 3; ++axis)
       at[axis] += static_cast<Index>(random() % box.extent(axis));
-    core::RawSlice cell = canvas.slice(box_of(at));
-    if (!box.covers(grid.origin_of(cell.box, 1)) || !onsets.any_moves(cell.box, 0)) continue;
+    core::RawSlice cell = storage.slice(box_of(at));
+    if (!box.covers(grid.origin_of(cell.box, 1)) || !first_steps.any_moves(cell.box, 0)) continue;
     cell.step = step;
-    if (Probe(grid, canvas, cell, Sketch::kUsualMargin).overreaches(cell.box, rules)) return at;
+    if (Probe(grid, storage, cell, ScratchCells::kUsualMargin).overreaches(cell.box, rules))
+      return at;
     ++trials;
   }
   return std::nullopt;
@@ -94,11 +95,11 @@ void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optiona
                   describe(*cell, 3 - grid.first_axis), grid.reach));
 }
 
-ReachWatch::ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules)
+ReachWatch::ReachWatch(const Grid& grid, const FieldStorage& storage, const core::RawRules& rules)
     : watched_(rules) {
   watched_.kernel = [&](const core::RawSlice& cells) {
     if (const auto cell =
-            cells.box.empty() ? std::nullopt : search_all(grid, canvas, cells, rules)) {
+            cells.box.empty() ? std::nullopt : search_all(grid, storage, cells, rules)) {
       const std::scoped_lock lock(mutex_);
       if (!overreach_) overreach_ = cell;
     }

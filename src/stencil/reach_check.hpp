@@ -3,15 +3,16 @@
 
 #include <mutex>
 
-#include "stencil/canvas.hpp"
-#include "stencil/onsets.hpp"
+#include "stencil/field_storage.hpp"
+#include "stencil/first_active_steps.hpp"
 
 namespace polder::stencil {
 
 // Tries the kernel on a few cells of `box` at that step, with two sets of values beyond their
 // reach. Returns a cell whose next values follow those.
-std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, const Box3& box,
-                                     const Onsets& onsets, const core::RawRules& rules, Index step);
+std::optional<Point3> find_overreach(const Grid& grid, const FieldStorage& storage, const Box3& box,
+                                     const FirstActiveSteps& first_steps,
+                                     const core::RawRules& rules, Index step);
 
 // Fails the job if there is such a cell.
 void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optional<Point3>& cell);
@@ -20,7 +21,7 @@ void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optiona
 // The kernel then runs twice more for each dimension.
 class ReachWatch {
  public:
-  ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules);
+  ReachWatch(const Grid& grid, const FieldStorage& storage, const core::RawRules& rules);
 
   const core::RawRules& rules() const { return watched_; }  // to use in place of the given ones
   std::optional<Point3> overreach() const { return overreach_; }

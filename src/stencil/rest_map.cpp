@@ -13,8 +13,8 @@ std::vector<Point3> joined(const std::vector<std::vector<Point3>>& lists) {
 
 }  // namespace
 
-void RestMap::cover_canvas() {
-  const Box3 covered = blocks_.over(canvas_.cells());
+void RestMap::cover_storage() {
+  const Box3 covered = blocks_.over(storage_.cells());
   if (covered == covered_) return;
   std::vector<Block> found(covered.size(), Block::kStale);
   for_each_point(intersection(covered, covered_),
@@ -40,8 +40,8 @@ void RestMap::survey_piece(const Survey& survey, const Box3& box, const Box3& pi
       if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
       const Box3 cells = intersection(piece, blocks_.cells_of(at));
       block = Block::kMoved;
-      if (!survey.rules.rests(canvas_.slice(cells, survey.steps_ahead))) return;
-      canvas_.mirror(cells, survey.steps_ahead);
+      if (!survey.rules.rests(storage_.slice(cells, survey.steps_ahead))) return;
+      storage_.mirror(cells, survey.steps_ahead);
       settled[band].push_back(at);
       // In a leg of no steps, it has yet to be stepped.
       const bool is_whole = cells == intersection(box, blocks_.cells_of(at));
@@ -54,38 +54,38 @@ void RestMap::survey_piece(const Survey& survey, const Box3& box, const Box3& pi
   });
 }
 
-Onsets RestMap::survey_base(const Survey& survey, const Box3& box, std::span<const Box3> pieces,
-                            Findings& findings) {
-  if (!survey.rules.rests) return Onsets(grid_);
+FirstActiveSteps RestMap::survey_base(const Survey& survey, const Box3& box,
+                                      std::span<const Box3> pieces, Findings& findings) {
+  if (!survey.rules.rests) return FirstActiveSteps(grid_);
   for (const Box3& piece : pieces) survey_piece(survey, box, piece, findings);
   return spread_from(findings.moving, survey);
 }
 
 // Flights share blocks, so each first gathers its own findings.
-Onsets RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights) {
-  if (!survey.rules.rests) return Onsets(grid_);
+FirstActiveSteps RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights) {
+  if (!survey.rules.rests) return FirstActiveSteps(grid_);
   std::vector<std::vector<Point3>> found(flights.size());
   threads_.for_each(flights.size(), [&](std::size_t flight) {
     for_each_point(blocks_.over(flights[flight]), [&](const Point3& at) {
       if ((*this)[at] == Block::kRests) return;
       const Box3 cells = intersection(flights[flight], blocks_.cells_of(at));
-      if (survey.rules.rests(canvas_.slice(cells)) && canvas_.is_mirrored(cells)) return;
+      if (survey.rules.rests(storage_.slice(cells)) && storage_.is_mirrored(cells)) return;
       found[flight].push_back(at);
     });
   });
   return spread_from(joined(found), survey);
 }
 
-Onsets RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {
+FirstActiveSteps RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {
   for (const Box3& box : survey.stirred) {
-    for_each_point(blocks_.over(overlap(box, canvas_.cells())),
+    for_each_point(blocks_.over(overlap(box, storage_.cells())),
                    [&](const Point3& at) { moving.push_back(at); });
   }
-  Onsets onsets(survey.grid, covered_, moving, survey.steps);
+  FirstActiveSteps first_steps(survey.grid, covered_, moving, survey.steps);
   for_each_point(covered_, [&](const Point3& at) {
-    if ((*this)[at] == Block::kRests && onsets.ever_moves(at)) (*this)[at] = Block::kStale;
+    if ((*this)[at] == Block::kRests && first_steps.ever_moves(at)) (*this)[at] = Block::kStale;
   });
-  return onsets;
+  return first_steps;
 }
 
 }  // namespace polder::stencil

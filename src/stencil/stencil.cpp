@@ -9,10 +9,10 @@
 #include "polder/field_holder.hpp"
 #include "stencil/cell_owner.hpp"
 #include "stencil/inheritance.hpp"
-#include "stencil/likeness.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
 #include "stencil/outlook.hpp"
 #include "stencil/periodic.hpp"
+#include "stencil/view_snapshot.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -159,9 +159,9 @@ class Stencil : public core::Stencil,
     }
     core::RawSlice slice = cells();
     if (is_first) {
-      const auto likeness = std::make_shared<Likeness>(grid_, fields_, slice);
-      likeness_ = likeness;
-      worker_.recall([likeness] { return likeness->describe(); });
+      const auto snapshot = std::make_shared<ViewSnapshot>(grid_, fields_, slice);
+      snapshot_ = snapshot;
+      worker_.recall([snapshot] { return snapshot->describe(); });
     }
     slice.before_change = &before_change_;
     return slice;
@@ -230,7 +230,7 @@ class Stencil : public core::Stencil,
     owned_in_ = {};
     if (!worker_.view_keepsake(step)) return;
     if (owner() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
-    if (const auto likeness = likeness_.lock()) likeness->copy_all();
+    if (const auto snapshot = snapshot_.lock()) snapshot->copy_all();
     for (const auto& [field, array] : arrays_) worker_.will_move(array);
     load(bytes_in(spare_->bytes));
   }
@@ -457,12 +457,12 @@ class Stencil : public core::Stencil,
   bool may_be_ahead_ = false;  // in this advance
   std::unique_ptr<CellOwner> owner_;
   core::StepId owned_in_{};
-  std::weak_ptr<Likeness> likeness_;  // which the worker holds while that superstep may leave
+  std::weak_ptr<ViewSnapshot> snapshot_;  // which the worker holds while that superstep may leave
   std::function<void(std::size_t)> before_change_ = [this](std::size_t field) {
-    if (const auto likeness = likeness_.lock()) likeness->copy(field);
+    if (const auto snapshot = snapshot_.lock()) snapshot->copy(field);
     if (arrays_.contains(field)) worker_.will_change(arrays_.at(field));
   };
-  std::optional<Likeness> stand_in_;  // on the way back in
+  std::optional<ViewSnapshot> stand_in_;  // on the way back in
   Packer packer_;
   std::string saved_header_;
   std::string saved_teams_;

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "stencil/sketch.hpp"
+#include "stencil/scratch_cells.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -33,7 +33,7 @@ std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
   if (covered.empty()) return std::nullopt;
 
   Index cell_bytes = 0;
-  for (const core::FieldSpec& field : canvas_.fields()) {
+  for (const core::FieldSpec& field : storage_.fields()) {
     cell_bytes += std::ssize(field.outside) * (field.kind == core::FieldKind::kStepped ? 2 : 1);
   }
   Tiling tiling{covered.begin};
@@ -55,11 +55,12 @@ std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
   return tiling;
 }
 
-void Sweep::step(const Zone& zone, const Onsets& onsets, const Onsets& settling, Threads& threads,
+void Sweep::step(const Zone& zone, const FirstActiveSteps& first_steps,
+                 const FirstActiveSteps& settling, Threads& threads,
                  const std::function<void()>& errand) {
-  onsets_ = &onsets;
+  first_steps_ = &first_steps;
   const bool has_records =
-      std::ranges::count(canvas_.fields(), core::FieldKind::kRecord, &core::FieldSpec::kind) > 0;
+      std::ranges::count(storage_.fields(), core::FieldKind::kRecord, &core::FieldSpec::kind) > 0;
   settling_ = rules_.rests && (has_records || rules_.settle) ? &settling : nullptr;
   if (const std::optional<Tiling> tiling = tile(zone, threads.count())) {
     const auto task = [&](const LatticePoint& point) { step_tile(zone, *tiling, point); };
@@ -94,7 +95,8 @@ void Sweep::step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint
 bool Sweep::is_idle(const Box3& cells, Index first, Index last) const {
   if (first == 0 && settling_ != nullptr && settling_->any_moves(cells, 0)) return false;
   const auto end = watched_.begin() + last + 1;
-  return !onsets_->any_moves(cells, last) && std::find(watched_.begin() + first, end, true) == end;
+  return !first_steps_->any_moves(cells, last) &&
+         std::find(watched_.begin() + first, end, true) == end;
 }
 
 void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step) {
@@ -114,17 +116,17 @@ void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& ow
 
 void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   const auto slice_of = [&](const Box3& cells, Index steps_ahead) {
-    core::RawSlice slice = canvas_.slice(cells, steps_ahead_ + steps_ahead);
+    core::RawSlice slice = storage_.slice(cells, steps_ahead_ + steps_ahead);
     slice.owned = overlap(cells, owned);
     slice.step = leg_.first + step;
     return slice;
   };
   thread_local std::vector<Box3> parts;
-  onsets_->find_moving(box, step, parts);
+  first_steps_->find_moving(box, step, parts);
   for (const Box3& part : parts) {
     core::RawSlice slice = slice_of(part, step);
     slice.purpose = core::RawSlice::Purpose::kStep;
-    canvas_.networks().carry_on(slice);
+    storage_.networks().carry_on(slice);
     rules_.kernel(slice);
     useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
     repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);
@@ -135,17 +137,17 @@ void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   }
 }
 
-// On a sketch, so that ground which stays zero still takes no memory.
+// On a copy, so that ground which stays zero still takes no memory.
 void Sweep::record_rest(const Box3& cells, std::span<const Box3> moving) const {
   if (cells.empty()) return;
   std::vector<Box3> settling;
   settling_->find_moving(cells, 0, settling);
   for (const Box3& part : difference(settling, moving)) {
-    core::RawSlice slice = canvas_.slice(part, steps_ahead_);
+    core::RawSlice slice = storage_.slice(part, steps_ahead_);
     slice.step = leg_.first;
-    const Sketch sketch(grid_, canvas_, slice);
-    rules_.kernel(sketch.slice());
-    sketch.hand_back_records();
+    const ScratchCells scratch(grid_, storage_, slice);
+    rules_.kernel(scratch.slice());
+    scratch.hand_back_records();
   }
 }
 

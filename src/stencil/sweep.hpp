@@ -6,8 +6,8 @@
 
 #include <atomic>
 
-#include "stencil/canvas.hpp"
-#include "stencil/onsets.hpp"
+#include "stencil/field_storage.hpp"
+#include "stencil/first_active_steps.hpp"
 #include "stencil/schedule.hpp"
 #include "stencil/wavefront.hpp"
 #include "stencil/zones.hpp"
@@ -16,11 +16,11 @@ namespace polder::stencil {
 
 class Sweep {
  public:
-  // The leg begins `steps_ahead` of the canvas's present. `watched` is by step of the leg.
-  Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg,
+  // The leg begins `steps_ahead` of the storage's present. `watched` is by step of the leg.
+  Sweep(const Grid& grid, const FieldStorage& storage, const core::RawRules& rules, const Leg& leg,
         Index steps_ahead, const std::vector<bool>& watched)
       : grid_(grid),
-        canvas_(canvas),
+        storage_(storage),
         rules_(rules),
         leg_(leg),
         steps_ahead_(steps_ahead),
@@ -28,8 +28,8 @@ class Sweep {
 
   // Cells that rest take the first step for their records alone, where they are `settling`. The
   // caller's thread first does `errand`.
-  void step(const Zone& zone, const Onsets& onsets, const Onsets& settling, Threads& threads,
-            const std::function<void()>& errand = {});
+  void step(const Zone& zone, const FirstActiveSteps& first_steps, const FirstActiveSteps& settling,
+            Threads& threads, const std::function<void()>& errand = {});
 
   Index useful_cells() const { return useful_cells_; }
   Index repeated_cells() const { return repeated_cells_; }
@@ -50,13 +50,13 @@ class Sweep {
   void record_rest(const Box3& cells, std::span<const Box3> moving) const;
 
   const Grid& grid_;
-  const Canvas& canvas_;
+  const FieldStorage& storage_;
   const core::RawRules& rules_;
   Leg leg_;
   Index steps_ahead_;
   const std::vector<bool>& watched_;
-  const Onsets* onsets_ = nullptr;    // of the present zone
-  const Onsets* settling_ = nullptr;  // the same, or null if there is nothing to record
+  const FirstActiveSteps* first_steps_ = nullptr;  // of the present zone
+  const FirstActiveSteps* settling_ = nullptr;  // the same, or null if there is nothing to record
   std::atomic<Index> useful_cells_ = 0;
   std::atomic<Index> repeated_cells_ = 0;
 };

@@ -1,4 +1,4 @@
-#include "stencil/sketch.hpp"
+#include "stencil/scratch_cells.hpp"
 
 #include <cstring>
 
@@ -10,17 +10,17 @@ constexpr std::size_t kLineBytes = 64;
 
 }  // namespace
 
-void Sketch::for_each_row_of(std::size_t field, const Box3& box, auto visit) const {
-  const std::size_t size = canvas_.element_bytes(field);
+void ScratchCells::for_each_row_of(std::size_t field, const Box3& box, auto visit) const {
+  const std::size_t size = storage_.element_bytes(field);
   for_each_row(box, [&](const Point3& first) {
     visit(now_[field] + slice_.addressing.offset(first) * size,
           original_.now[field] + original_.addressing.offset(first) * size, box.extent(2) * size);
   });
 }
 
-Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells,
-               std::byte filler, Index margin)
-    : grid_(grid), canvas_(canvas), filler_(filler), original_(cells), slice_(cells) {
+ScratchCells::ScratchCells(const Grid& grid, const FieldStorage& storage,
+                           const core::RawSlice& cells, std::byte filler, Index margin)
+    : grid_(grid), storage_(storage), filler_(filler), original_(cells), slice_(cells) {
   const auto with_margin = [&](const Box3& box, Index width) {
     const Point3 by = plus(grid.travel(1), {grid.first_axis == 0 ? width : 0, width, width});
     return grown(box, by, by);
@@ -33,9 +33,9 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
     void* start = memory_.emplace_back(room, filler).data();
     return static_cast<std::byte*>(std::align(kLineBytes, 0, start, room)) + kPaddingCells * size;
   };
-  for (std::size_t field = 0; field < canvas.fields().size(); ++field) {
-    const core::FieldKind kind = canvas.fields()[field].kind;
-    const std::size_t size = canvas.element_bytes(field);
+  for (std::size_t field = 0; field < storage.fields().size(); ++field) {
+    const core::FieldKind kind = storage.fields()[field].kind;
+    const std::size_t size = storage.element_bytes(field);
     now_.push_back(take_buffer(size));
     next_.push_back(kind == core::FieldKind::kStepped ? take_buffer(size) : now_.back());
   }
@@ -45,11 +45,11 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
   copy_cells();
 }
 
-void Sketch::copy_cells() {
+void ScratchCells::copy_cells() {
   const Box3 reached =
-      overlap(grown(slice_.box, grid_.travel(1), grid_.travel(1)), canvas_.window());
+      overlap(grown(slice_.box, grid_.travel(1), grid_.travel(1)), storage_.window());
   for (std::size_t field = 0; field < now_.size(); ++field) {
-    const bool is_record = canvas_.fields()[field].kind == core::FieldKind::kRecord;
+    const bool is_record = storage_.fields()[field].kind == core::FieldKind::kRecord;
     for_each_row_of(field, is_record ? slice_.box : reached,
                     [&](std::byte* copy, const std::byte* row, std::size_t bytes) {
                       std::memcpy(copy, row, bytes);
@@ -59,7 +59,7 @@ void Sketch::copy_cells() {
   }
 }
 
-void Sketch::narrow_to(const Box3& part) {
+void ScratchCells::narrow_to(const Box3& part) {
   const Box3 reached = grown(slice_.box, grid_.travel(1), grid_.travel(1));
   for (std::size_t field = 0; field < now_.size(); ++field) {
     for_each_row_of(field, reached, [&](std::byte* copy, auto, std::size_t bytes) {
@@ -70,7 +70,7 @@ void Sketch::narrow_to(const Box3& part) {
   copy_cells();
 }
 
-std::vector<std::byte> Sketch::next_values() const {
+std::vector<std::byte> ScratchCells::next_values() const {
   std::vector<std::byte> values;
   for (std::size_t field = 0; field < now_.size(); ++field) {
     for_each_row_of(field, slice_.box, [&](const std::byte* copy, auto, std::size_t bytes) {
@@ -80,9 +80,9 @@ std::vector<std::byte> Sketch::next_values() const {
   return values;
 }
 
-void Sketch::hand_back_records() const {
+void ScratchCells::hand_back_records() const {
   for (std::size_t field = 0; field < now_.size(); ++field) {
-    if (canvas_.fields()[field].kind != core::FieldKind::kRecord) continue;
+    if (storage_.fields()[field].kind != core::FieldKind::kRecord) continue;
     for_each_row_of(field, slice_.owned, copy_if_different);
   }
 }

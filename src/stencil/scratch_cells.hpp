@@ -1,18 +1,18 @@
 // A copy of some cells and of those in their reach, on which a kernel takes one step that leaves
-// the canvas as it is. What it sets in a network, the true step sets again.
+// the storage as it is. What it sets in a network, the true step sets again.
 #pragma once
 
-#include "stencil/canvas.hpp"
+#include "stencil/field_storage.hpp"
 
 namespace polder::stencil {
 
-class Sketch {
+class ScratchCells {
  public:
   static constexpr Index kUsualMargin = 4;
 
-  // `cells` is a slice of the canvas. Every byte beyond its reach is `filler`, for `margin` cells.
-  Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells, std::byte filler = {},
-         Index margin = kUsualMargin);
+  // `cells` is a slice of the storage. Every byte beyond its reach is `filler`, for `margin` cells.
+  ScratchCells(const Grid& grid, const FieldStorage& storage, const core::RawSlice& cells,
+               std::byte filler = {}, Index margin = kUsualMargin);
 
   void narrow_to(const Box3& part);  // of `cells`, as if it had been made for those alone
 
@@ -22,13 +22,13 @@ class Sketch {
   void hand_back_records() const;              // which takes no memory if they stay zeros
 
  private:
-  // Visits each row of `box` here and in the canvas, with its length.
+  // Visits each row of `box` here and in the storage, with its length.
   void for_each_row_of(std::size_t field, const Box3& box, auto visit) const;
 
   void copy_cells();
 
   const Grid& grid_;
-  const Canvas& canvas_;
+  const FieldStorage& storage_;
   std::byte filler_;
   core::RawSlice original_;
   core::RawSlice slice_;

@@ -1,7 +1,7 @@
-#include "stencil/likeness.hpp"
+#include "stencil/view_snapshot.hpp"
 
 #include "model/operations.hpp"
-#include "stencil/canvas.hpp"
+#include "stencil/field_storage.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -18,20 +18,20 @@ core::Addressing rows_without_gaps(const Box3& box) {
 
 }  // namespace
 
-Likeness::Likeness(const Grid& grid, std::span<const core::FieldSpec> fields,
-                   const core::RawSlice& cells)
+ViewSnapshot::ViewSnapshot(const Grid& grid, std::span<const core::FieldSpec> fields,
+                           const core::RawSlice& cells)
     : fields_(fields), cells_(cells), window_(window_of(grid, cells.box)) {}
 
-std::size_t Likeness::bytes_of(std::size_t field) const {
+std::size_t ViewSnapshot::bytes_of(std::size_t field) const {
   return window_.size() * fields_[field].outside.size();
 }
 
-std::byte* Likeness::make_room(std::size_t field) {
+std::byte* ViewSnapshot::make_room(std::size_t field) {
   pages_.emplace_back().resize(bytes_of(field) + 2 * kPaddingBytes);
   return copies_[field] = pages_.back().data() + kPaddingBytes;
 }
 
-void Likeness::copy(std::size_t field) {
+void ViewSnapshot::copy(std::size_t field) {
   const std::scoped_lock lock(mutex_);
   if (copies_[field] != nullptr || window_.empty()) return;
   std::byte* const room = make_room(field);
@@ -43,11 +43,11 @@ void Likeness::copy(std::size_t field) {
   });
 }
 
-void Likeness::copy_all() {
+void ViewSnapshot::copy_all() {
   for (std::size_t field = 0; field < fields_.size(); ++field) copy(field);
 }
 
-std::vector<core::Bytes> Likeness::describe() {
+std::vector<core::Bytes> ViewSnapshot::describe() {
   copy_all();
   std::vector parts{core::bytes_of(cells_.box)};
   for (std::size_t field = 0; field < fields_.size(); ++field) {
@@ -56,9 +56,9 @@ std::vector<core::Bytes> Likeness::describe() {
   return parts;
 }
 
-Likeness::Likeness(const Grid& grid, std::span<const core::FieldSpec> fields,
-                   core::Bytes description)
-    : Likeness(grid, fields, core::RawSlice{load_unaligned<Box3>(description.data())}) {
+ViewSnapshot::ViewSnapshot(const Grid& grid, std::span<const core::FieldSpec> fields,
+                           core::Bytes description)
+    : ViewSnapshot(grid, fields, core::RawSlice{load_unaligned<Box3>(description.data())}) {
   description = description.subspan(sizeof(Box3));
   for (std::size_t field = 0; field < fields.size(); ++field) {
     core::copy_bytes(description.first(bytes_of(field)), make_room(field));
@@ -66,7 +66,7 @@ Likeness::Likeness(const Grid& grid, std::span<const core::FieldSpec> fields,
   }
 }
 
-core::RawSlice Likeness::slice() const {
+core::RawSlice ViewSnapshot::slice() const {
   return {cells_.box, cells_.box, 0, rows_without_gaps(window_), copies_, copies_};
 }
 

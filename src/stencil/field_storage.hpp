@@ -11,11 +11,11 @@
 
 namespace polder::stencil {
 
-class Canvas {
+class FieldStorage {
  public:
   // If the window `may_move`, memory is laid out with room for that.
-  Canvas(const Grid& grid, std::span<const core::FieldSpec> fields, Networks& networks,
-         bool may_move, Threads& threads)
+  FieldStorage(const Grid& grid, std::span<const core::FieldSpec> fields, Networks& networks,
+               bool may_move, Threads& threads)
       : grid_(grid), fields_(fields), networks_(networks), may_move_(may_move), threads_(threads) {}
 
   // Makes these the cells that it holds. Those that it held before keep their values in both

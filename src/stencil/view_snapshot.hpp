@@ -11,15 +11,16 @@
 
 namespace polder::stencil {
 
-class Likeness {
+class ViewSnapshot {
  public:
   // It copies nothing yet, since most supersteps only read, and do not leave.
-  Likeness(const Grid& grid, std::span<const core::FieldSpec> fields, const core::RawSlice& cells);
+  ViewSnapshot(const Grid& grid, std::span<const core::FieldSpec> fields,
+               const core::RawSlice& cells);
   void copy(std::size_t field);  // before it changes. Any thread may call it
   void copy_all();
   std::vector<core::Bytes> describe();
 
-  Likeness(const Grid& grid, std::span<const core::FieldSpec> fields, core::Bytes description);
+  ViewSnapshot(const Grid& grid, std::span<const core::FieldSpec> fields, core::Bytes description);
   core::RawSlice slice() const;
 
  private:

@@ -1,4 +1,4 @@
-#include "stencil/onsets.hpp"
+#include "stencil/first_active_steps.hpp"
 
 namespace polder::stencil {
 
@@ -21,49 +21,50 @@ Box3 Blocks::cells_of(const Box3& blocks) const {
   return cells;
 }
 
-Onsets::Onsets(const Grid& grid, const Box3& covered, std::span<const Point3> moving, Index steps)
-    : blocks_(grid), covered_(covered), onsets_(covered.size(), kNever), steps_(steps) {
+FirstActiveSteps::FirstActiveSteps(const Grid& grid, const Box3& covered,
+                                   std::span<const Point3> moving, Index steps)
+    : blocks_(grid), covered_(covered), first_steps_(covered.size(), kNever), steps_(steps) {
   if (moving.empty()) return;
   for (const Point3& block : moving) {
-    if (covered.contains(block)) onsets_[ordinal_in(covered, block)] = 0;
+    if (covered.contains(block)) first_steps_[ordinal_in(covered, block)] = 0;
   }
   for (std::size_t axis = grid.first_axis; axis < 3; ++axis) spread(axis, grid.reach);
 }
 
 // A change needs as many steps as its longest way along any one axis.
-void Onsets::spread(std::size_t axis, Index reach) {
+void FirstActiveSteps::spread(std::size_t axis, Index reach) {
   const Index length = blocks_.size()[axis];
   const Index radius = ceiling_of(std::max<Index>(steps_, 1) * reach, length);
   Index stride = 1;
   for (std::size_t inner = axis + 1; inner < 3; ++inner) stride *= covered_.extent(inner);
-  const std::vector<std::int32_t> before = onsets_;
+  const std::vector<std::int32_t> before = first_steps_;
   Index at = 0;
   for_each_point(covered_, [&](const Point3& block) {
-    Index onset = before[at];
-    for (Index away = 1; away <= radius && onset > 0; ++away) {
+    Index first_step = before[at];
+    for (Index away = 1; away <= radius && first_step > 0; ++away) {
       const Index delay = (away - 1) * length / reach;
-      if (delay >= onset) break;
+      if (delay >= first_step) break;
       const auto reach_from = [&](Index other) {
-        onset = std::min(onset, std::max<Index>(delay, before[other]));
+        first_step = std::min(first_step, std::max<Index>(delay, before[other]));
       };
       if (block[axis] - away >= covered_.begin[axis]) reach_from(at - away * stride);
       if (block[axis] + away < covered_.end[axis]) reach_from(at + away * stride);
     }
-    onsets_[at++] = static_cast<std::int32_t>(onset);
+    first_steps_[at++] = static_cast<std::int32_t>(first_step);
   });
 }
 
-bool Onsets::any_moves(const Box3& box, Index step) const {
-  if (onsets_.empty()) return true;
+bool FirstActiveSteps::any_moves(const Box3& box, Index step) const {
+  if (first_steps_.empty()) return true;
   bool moves = false;
   for_each_point(blocks_.over(overlap(box, blocks_.cells_of(covered_))),
                  [&](const Point3& block) { moves = moves || (*this)[block] <= step; });
   return moves;
 }
 
-void Onsets::find_moving(const Box3& box, Index step, std::vector<Box3>& parts) const {
+void FirstActiveSteps::find_moving(const Box3& box, Index step, std::vector<Box3>& parts) const {
   parts.clear();
-  if (onsets_.empty()) return parts.push_back(box);
+  if (first_steps_.empty()) return parts.push_back(box);
   const Box3 blocks = blocks_.over(box);
   for_each_row(blocks, [&](const Point3& first) {
     const std::int32_t* row = &(*this)[first];
@@ -83,8 +84,8 @@ void Onsets::find_moving(const Box3& box, Index step, std::vector<Box3>& parts) 
   });
 }
 
-double Onsets::moving_share(const Box3& box) const {
-  if (onsets_.empty() || box.empty()) return 1;
+double FirstActiveSteps::moving_share(const Box3& box) const {
+  if (first_steps_.empty() || box.empty()) return 1;
   const Index steps = std::max<Index>(steps_, 1);
   double moving = 0;
   for_each_point(blocks_.over(box), [&](const Point3& at) {

@@ -1,4 +1,4 @@
-#include "stencil/canvas.hpp"
+#include "stencil/field_storage.hpp"
 
 #include <cstring>
 #include <utility>
@@ -41,13 +41,13 @@ std::vector<Box3> bands_of(const Box3& box, Index cells) {
   return bands;
 }
 
-bool Canvas::Frame::fits(const Box3& window) const {
+bool FieldStorage::Frame::fits(const Box3& window) const {
   return window.extent(2) <= addressing.row_stride &&
          window.extent(1) * addressing.row_stride <= addressing.plane_stride &&
          addressing.offset(window.begin) >= 0 && addressing.offset(last_of(window)) < capacity;
 }
 
-Canvas::Frame Canvas::frame_for(const Box3& window) const {
+FieldStorage::Frame FieldStorage::frame_for(const Box3& window) const {
   const auto room = [&](std::size_t axis) {
     return may_move_ ? window.extent(axis) / kRoomShare * (axis == grid_.first_axis ? 2 : 1) : 0;
   };
@@ -58,7 +58,7 @@ Canvas::Frame Canvas::frame_for(const Box3& window) const {
   return {at, at.plane_stride * (window.extent(0) + room(0))};
 }
 
-void Canvas::hold(const Box3& cells) {
+void FieldStorage::hold(const Box3& cells) {
   const Box3 kept = overlap(cells, cells_);
   const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));  // beyond the grid too
   const Frame snug = frame_for(window);
@@ -76,7 +76,7 @@ void Canvas::hold(const Box3& cells) {
 
 // Rows keep their order, so none is overwritten if those that move back go first to last, and the
 // others last to first.
-void Canvas::reframe(const Frame& frame, const Box3& kept) {
+void FieldStorage::reframe(const Frame& frame, const Box3& kept) {
   fit_buffers(frame.capacity);
   std::vector<std::pair<Index, Index>> back;
   std::vector<std::pair<Index, Index>> forward;
@@ -104,7 +104,7 @@ void Canvas::reframe(const Frame& frame, const Box3& kept) {
 }
 
 // Buffers start at different places in a page, or the same cell of each would share a cache set.
-void Canvas::fit_buffers(Index capacity) {
+void FieldStorage::fit_buffers(Index capacity) {
   if (!pages_.empty() && capacity <= capacity_) return;
   capacity_ = capacity;
   std::size_t number = 0;
@@ -122,7 +122,7 @@ void Canvas::fit_buffers(Index capacity) {
   }
 }
 
-void Canvas::set_outside(const Box3& box) const {
+void FieldStorage::set_outside(const Box3& box) const {
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     const std::vector<std::byte>& value = fields_[field].outside;
     for (const std::vector<std::byte*>& buffers : buffers_) {
@@ -135,7 +135,7 @@ void Canvas::set_outside(const Box3& box) const {
   }
 }
 
-void Canvas::load_constants() {
+void FieldStorage::load_constants() {
   for (const Box3& box : std::exchange(unloaded_, {})) {
     for (std::size_t field = 0; field < fields_.size(); ++field) {
       if (!fields_[field].load) continue;
@@ -146,7 +146,7 @@ void Canvas::load_constants() {
   }
 }
 
-core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
+core::RawSlice FieldStorage::slice(const Box3& box, Index steps_ahead) const {
   const Index now = (present_ + steps_ahead) % 2;
   return {.box = box,
           .owned = box,
@@ -157,13 +157,13 @@ core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
           .steps_ahead = steps_ahead};
 }
 
-void Canvas::pass(Index steps) {
+void FieldStorage::pass(Index steps) {
   present_ = (present_ + steps) % 2;
   networks_.pass(steps);
 }
 
 // Visits the row in both buffers, with its length.
-void Canvas::for_each_stepped_row(const core::RawSlice& cells, auto visit) const {
+void FieldStorage::for_each_stepped_row(const core::RawSlice& cells, auto visit) const {
   const Box3& box = cells.box;
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     if (fields_[field].kind != core::FieldKind::kStepped) continue;
@@ -175,11 +175,11 @@ void Canvas::for_each_stepped_row(const core::RawSlice& cells, auto visit) const
   }
 }
 
-void Canvas::mirror(const Box3& box, Index steps_ahead) const {
+void FieldStorage::mirror(const Box3& box, Index steps_ahead) const {
   for_each_stepped_row(slice(box, steps_ahead), copy_if_different);
 }
 
-bool Canvas::is_mirrored(const Box3& box) const {
+bool FieldStorage::is_mirrored(const Box3& box) const {
   bool is_same = true;
   for_each_stepped_row(slice(box),
                        [&](const std::byte* now, const std::byte* next, std::size_t bytes) {

@@ -24,13 +24,14 @@ class Blocks {
   Point3 size_;
 };
 
-class Onsets {
+class FirstActiveSteps {
  public:
   // All cells move from the start.
-  explicit Onsets(const Grid& grid) : blocks_(grid) {}
+  explicit FirstActiveSteps(const Grid& grid) : blocks_(grid) {}
 
   // Of the blocks `covered`, those in `moving` do, and a change spreads from them at full reach.
-  Onsets(const Grid& grid, const Box3& covered, std::span<const Point3> moving, Index steps);
+  FirstActiveSteps(const Grid& grid, const Box3& covered, std::span<const Point3> moving,
+                   Index steps);
 
   bool ever_moves(const Point3& block) const { return (*this)[block] < steps_; }
 
@@ -46,13 +47,13 @@ class Onsets {
   static constexpr std::int32_t kNever = std::numeric_limits<std::int32_t>::max();
 
   const std::int32_t& operator[](const Point3& block) const {
-    return onsets_[ordinal_in(covered_, block)];
+    return first_steps_[ordinal_in(covered_, block)];
   }
   void spread(std::size_t axis, Index reach);
 
   Blocks blocks_;
   Box3 covered_;
-  std::vector<std::int32_t> onsets_;  // none if all move
+  std::vector<std::int32_t> first_steps_;  // none if all move
   Index steps_ = 0;
 };
 

@@ -1,5 +1,5 @@
 // A manifest's fields follow each other, each cut into chunks. Saves hold this, so it must stay.
-#include "stencil/cargo.hpp"
+#include "stencil/packed_cells.hpp"
 
 #include <utility>
 
@@ -35,16 +35,16 @@ ChunkShape shape_of(const Box3& box, std::size_t element_bytes, std::size_t buff
   return {element_bytes, box.size() / box.extent(2), box.extent(2), buffers};
 }
 
-std::vector<Chunk> chunks_of(const Canvas& canvas, std::span<const Manifest> manifests) {
+std::vector<Chunk> chunks_of(const FieldStorage& storage, std::span<const Manifest> manifests) {
   std::vector<Chunk> chunks;
   for (std::size_t at = 0; at < manifests.size(); ++at) {
-    for (std::size_t field = 0; field < canvas.fields().size(); ++field) {
+    for (std::size_t field = 0; field < storage.fields().size(); ++field) {
       const auto add = [&](const Box3& cells, std::size_t buffers) {
         for (const Box3& box : chunk_boxes(cells)) {
-          chunks.push_back({at, field, box, shape_of(box, canvas.element_bytes(field), buffers)});
+          chunks.push_back({at, field, box, shape_of(box, storage.element_bytes(field), buffers)});
         }
       };
-      const core::FieldKind kind = canvas.fields()[field].kind;
+      const core::FieldKind kind = storage.fields()[field].kind;
       if (kind == core::FieldKind::kRecord) add(manifests[at].recorded, 1);
       if (kind != core::FieldKind::kStepped) continue;
       add(manifests[at].flat, 1);
@@ -61,13 +61,13 @@ std::span<std::byte> room_for(const Chunk& chunk) {
   return std::span(bytes).first(chunk.shape.bytes());
 }
 
-// Visits each of the chunk's rows in the canvas, with its place in `cells` and its length.
-void for_each_run(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, std::byte* cells,
-                  auto visit) {
+// Visits each of the chunk's rows in the storage, with its place in `cells` and its length.
+void for_each_run(const FieldStorage& storage, Index steps_ahead, const Chunk& chunk,
+                  std::byte* cells, auto visit) {
   const std::size_t size = chunk.shape.element_bytes;
   const std::size_t length = chunk.box.extent(2) * size;
   for (std::size_t buffer = 0; buffer < chunk.shape.buffers; ++buffer) {
-    const core::RawSlice slice = canvas.slice(chunk.box, steps_ahead + static_cast<Index>(buffer));
+    const core::RawSlice slice = storage.slice(chunk.box, steps_ahead + static_cast<Index>(buffer));
     for_each_row(chunk.box, [&](const Point3& first) {
       visit(slice.now[chunk.field] + slice.addressing.offset(first) * size,
             std::exchange(cells, cells + length), length);
@@ -75,21 +75,21 @@ void for_each_run(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, s
   }
 }
 
-void pack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk,
+void pack_chunk(const FieldStorage& storage, Index steps_ahead, const Chunk& chunk,
                 const BoundaryCopy* copy, std::vector<std::byte>& form) {
   const std::span<std::byte> cells = room_for(chunk);
   for_each_run(
-      canvas, steps_ahead, chunk, cells.data(),
+      storage, steps_ahead, chunk, cells.data(),
       [](std::byte* row, std::byte* run, std::size_t size) { std::memcpy(run, row, size); });
   if (copy != nullptr) copy->patch(chunk.field, chunk.box, cells.data());
   encode_chunk(chunk.shape, cells, form);
 }
 
-void unpack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, Bytes form) {
+void unpack_chunk(const FieldStorage& storage, Index steps_ahead, const Chunk& chunk, Bytes form) {
   const std::span<std::byte> cells = room_for(chunk);
   decode_chunk(chunk.shape, form, cells);
   const bool may_be_untouched = is_all_zeros(cells);
-  for_each_run(canvas, steps_ahead, chunk, cells.data(),
+  for_each_run(storage, steps_ahead, chunk, cells.data(),
                [&](std::byte* row, std::byte* run, std::size_t size) {
                  may_be_untouched ? copy_if_different(run, row, size)
                                   : static_cast<void>(std::memcpy(row, run, size));
@@ -98,13 +98,13 @@ void unpack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, B
 
 }  // namespace
 
-std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_ahead,
+std::vector<std::vector<Bytes>> Packer::pack(const FieldStorage& storage, Index steps_ahead,
                                              std::span<const Manifest> manifests, Threads& threads,
                                              const BoundaryCopy* copy) {
-  const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
+  const std::vector<Chunk> chunks = chunks_of(storage, manifests);
   forms_.resize(std::max(forms_.size(), chunks.size()));
   threads.for_each(chunks.size(), [&](std::size_t at) {
-    pack_chunk(canvas, steps_ahead, chunks[at], copy, forms_[at]);
+    pack_chunk(storage, steps_ahead, chunks[at], copy, forms_[at]);
   });
   std::vector<std::vector<Bytes>> packed(manifests.size());
   for (std::size_t at = 0; at < chunks.size(); ++at) {
@@ -113,9 +113,10 @@ std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_a
   return packed;
 }
 
-std::vector<Bytes> cut_into_forms(const Canvas& canvas, const Manifest& manifest, Bytes joined) {
+std::vector<Bytes> cut_into_forms(const FieldStorage& storage, const Manifest& manifest,
+                                  Bytes joined) {
   std::vector<Bytes> forms;
-  for (const Chunk& chunk : chunks_of(canvas, {&manifest, 1})) {
+  for (const Chunk& chunk : chunks_of(storage, {&manifest, 1})) {
     forms.push_back(joined.first(length_of_form(chunk.shape, joined)));
     joined = joined.subspan(forms.back().size());
   }
@@ -143,12 +144,12 @@ std::string field_of_zeros(const Box3& box, std::size_t element_bytes) {
   return joined;
 }
 
-void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
+void unpack(const FieldStorage& storage, Index steps_ahead, std::span<const Manifest> manifests,
             std::span<const Bytes> forms, Threads& threads) {
-  const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
+  const std::vector<Chunk> chunks = chunks_of(storage, manifests);
   POLDER_ASSERT(forms.size() == chunks.size());
   threads.for_each(chunks.size(), [&](std::size_t at) {
-    unpack_chunk(canvas, steps_ahead, chunks[at], forms[at]);
+    unpack_chunk(storage, steps_ahead, chunks[at], forms[at]);
   });
 }
 

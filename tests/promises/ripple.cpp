@@ -2,6 +2,8 @@
 //
 // Only a band of the grid lives, and it wanders, while each process changes its speed every second.
 // So the cuts keep moving. The history has this worker's box at the end of each epoch.
+// From seed 1000 on, a chain of nodes lies along the diagonal. From 2000 on, the grid wraps
+// instead.
 #include <atomic>
 #include <cmath>
 #include <polder/stencil.hpp>
@@ -57,8 +59,27 @@ class Ripple {
       slice.write(field_)(at...) = value;
       if (slice.owned().contains(point)) slice.update(record_)(at...) += value;
     });
+    if (chain_) slice.set(*chain_, [&](const auto& node) { return step_node(slice, node); });
     const Word slowness = 1 + mix(getpid(), static_cast<Word>(unix_seconds())) % 4;
     std::this_thread::sleep_for(cell_time() * slice.box().size() * slowness);
+  }
+
+  Word step_node(const Slice& slice, const polder::Node<Word, N>& node) const {
+    Word& cell = std::apply(slice.write(field_), node.cell().at);
+    if (node.number() > 0) cell += node.heard(node.number() - 1);
+    return 3 * node.value() + cell;
+  }
+
+  std::optional<polder::Network<Word>> declare_chain() {
+    constexpr std::size_t kNodes = 5;
+    if (options_.seed / 1000 != 1) return std::nullopt;
+    std::vector<polder::Point<N>> cells;
+    std::vector<polder::Link> links;
+    for (std::size_t node = 0; node < kNodes; ++node) {
+      cells.push_back(all(static_cast<Index>(size_ / kNodes * node)));
+      if (node > 0) links.push_back({node - 1, node});
+    }
+    return grid_.template network<Word>("chain", cells, links);
   }
 
   bool rests(const Slice& slice) const {
@@ -113,6 +134,7 @@ class Ripple {
     polder::StencilOptions plan{.threads = options_.seed % 5 != 0};
     if (options_.seed / 6 % 3 != 0) plan.cell_time = cell_time();
     if (options_.seed / 6 % 3 == 2) plan.exchange_every = 1 + options_.seed % 19;
+    plan.periodic = {options_.seed >= 2000};
     return plan;
   }
 
@@ -133,6 +155,7 @@ class Ripple {
       for (std::size_t at = N; at-- > 0 && ++point[at] == box.end[at];) point[at] = box.begin[at];
     }
   });
+  std::optional<polder::Network<Word>> chain_ = declare_chain();
   polder::State<Word> watched_ = job_.state<Word>("watched");
   polder::State<Word> sum_ = job_.state<Word>("sum");
 };

@@ -19,6 +19,8 @@ def dimensions(seed: int) -> int:
 def lines(workload: Workload) -> list[str]:
     size, axes, reach = workload.width, dimensions(workload.seed), 1 + workload.seed // 2 % 3
     odd = np.arange(1, 2 * size**axes, 2, dtype=np.uint32).reshape([size] * axes)
+    wraps, apart = workload.seed >= 2000, size // 5
+    nodes = (apart * np.arange(5 if workload.seed // 1000 == 1 else 0),) * axes
     neighbours = {  # by weight
         1: (0, 0, 0),
         3: (reach, reach, reach),
@@ -32,16 +34,17 @@ def lines(workload: Workload) -> list[str]:
         return int((cells * odd).sum())
 
     def spread(cells: Cells) -> Cells:
-        padded, value = np.pad(cells, reach), np.zeros_like(cells)
+        padded, value = np.pad(cells, reach, "wrap" if wraps else "constant"), np.zeros_like(cells)
         for weight, offset in neighbours.items():
             window = tuple(slice(reach + by, reach + by + size) for by in offset[-axes:])
             value += np.uint32(weight) * padded[window]
         return (value ^ value >> np.uint32(13)) * odd
 
     field, record, watched, printed = np.zeros_like(odd), np.zeros_like(odd), 0, []
+    chain = [field[nodes]] * -(-apart // reach)  # its values in the steps of one delay
     for epoch in range(workload.epochs):
         if epoch % 3 == 1:
-            kept = field, record
+            kept = field, record, chain
         band = epoch * (size // 11) % size
         source = (slice(at := (band + size // 4) % size, at + 1),) * axes
         for step in range(workload.steps):
@@ -49,9 +52,11 @@ def lines(workload: Workload) -> list[str]:
             field[source] += np.uint32(step + 1)
             field[(np.arange(size) - band) % size >= size // 2] = 0
             record = record + field
+            field[tuple(axis[1:] for axis in nodes)] += chain[0][:-1]
+            chain = [*chain[1:], np.uint32(3) * chain[-1] + field[nodes]]
             watched += total(field) if step % 7 == 3 else 0
         if epoch % 6 == 2:
-            field, record = kept
+            field, record, chain = kept
         printed.append(str(mix(1, 1) * total(field) + 3 * total(record) + watched & MASK))
     return printed
 

@@ -50,7 +50,9 @@ Then 1,000 of 1,000 passed. Not built: judging by CPU time, which takes a spinni
 Pings between neighbours would find a slow link on any machine, but add messages to every calm job. Instead reports carry the time that the agent has lost to pauses, and echo the time of the last orders.
 The price is that a leader's own slow link looks like a slow network, and is not noticed.
 
-A stalling keeper was swapped in each of 18 runs under load, but one took 191 s. Presumably its stalls kept the pod from being `protected` for the length of a move. That is open, and the test now stalls another machine.
+One of 18 runs of the test with a stalling keeper took 191 s. We guessed that its stalls kept the pod from being `protected`. In 20 traced runs they never did, and the keeper was out after 13 to 22 s.
+Most of the test's time comes after the swap, and grows with the time before it. But a stalling **leader** took 27 to 29 s, because it timed itself by the protocol's clock, which stands still in its pauses.
+Lag is now timed with the pauses. And a machine that lags may go once its pod has been `protected` in that view, since its longer stalls could make the store read fragile. That one run of 191 s was not reproduced.
 
 ## The simulator
 

@@ -89,3 +89,14 @@ def run_script(start_job, tmp_path):
         return start_job(options, *script(tmp_path, body), env=PYTHON_ENV).finish()
 
     return run
+
+
+@pytest.fixture
+def record_figure(record_property):
+    """Figures go to the JUnit report, and show with `pytest -rP`."""
+
+    def record(name, value):
+        record_property(name, float(value))
+        print(f"figure: {name}: {value:.4g}")
+
+    return record

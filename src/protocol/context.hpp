@@ -34,6 +34,7 @@ struct Context {
   // Stands still while this machine is paused, so that it blames nobody for its own absence.
   Time now;
   Duration paused_for{};
+  Time now_with_pauses() const { return now + paused_for; }
 
   // After a long pause it may have been replaced, and the news that waited for it is stale. So it
   // decides nothing for the whole job until the present has had time to reach it.

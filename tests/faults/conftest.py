@@ -37,14 +37,3 @@ def as_root():
 def network(as_root):
     with Network() as made:
         yield made
-
-
-@pytest.fixture
-def record_figure(record_property):
-    """Figures go to the JUnit report, and show with `pytest -rP`."""
-
-    def record(name, value):
-        record_property(name, float(value))
-        print(f"figure: {name}: {value:.4g}")
-
-    return record

@@ -105,6 +105,8 @@ def forecast(arguments, name, schedule):
             time.sleep(0.1)
         seconds = time.monotonic() - began
         print(f"{name}: {seconds:.0f} s, {dict(player.played)}, {len(events)} events left over")
+        unplayed = [event for _, event in events if event["event_type"] == "fault_start"]
+        assert not unplayed, "the forecast ended before the last fault: give it more steps"
         return {line for line in agents.stdout.splitlines() if line.startswith("digest")}, seconds
 
 

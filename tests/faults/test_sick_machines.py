@@ -79,12 +79,10 @@ def test_a_long_superstep_is_ended_only_once(start_job, tmp_path):
     assert job.stderr.count("kept the others waiting") == 1
 
 
-LATE = pytest.mark.long, pytest.mark.xfail(reason="a keeper that stalls is at times swapped late")
-
-
-@pytest.mark.parametrize("seats, victim", [(4, 3), pytest.param(3, 1, marks=LATE, id="a keeper")])
+@pytest.mark.long
+@pytest.mark.parametrize("seats, victim", [(4, 3), pytest.param(3, 1, id="a keeper")])
 def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(
-    start_job, tmp_path, seats, victim
+    start_job, tmp_path, record_figure, seats, victim
 ):
     mixer = Mixer(tmp_path / "mixer", str(seats))
     options = f"--shape {seats} --machines {seats} --dead-after 5"
@@ -100,5 +98,7 @@ def test_a_machine_that_stalls_again_and_again_gives_way_to_a_spare(
         time.sleep(0.3)
         return agents.own_entry(victim).get("kept_out")
 
+    began = time.monotonic()
     assert f"h{victim}" in wait_until(stall, "its exclusion")["reason"]
+    record_figure("seconds until it is kept out", time.monotonic() - began)
     mixer.finish(agents.up[0])

@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import signal
+import time
 from collections import Counter
 
 import numpy as np
@@ -91,6 +92,23 @@ def test_a_job_that_halts_goes_on_with_the_hosts_that_are_left(lab, launch, tick
         lab.power_off(host)
     job.wait_for(lambda status: status["resumed_from"] and is_protected(status))
     assert ticker.finish(job) == ticker.LINES
+
+
+@pytest.mark.parametrize("host_letters", ["abcdefghi"])
+@pytest.mark.parametrize("pod", [0, 1])
+def test_a_job_goes_on_without_a_whole_pod(lab, launch, ticker, record_figure, pod):
+    job = launch("--shape 3x3 --resume-attempts 3 --cut-off-after 1000", "\n".join(lab.names))
+    status = job.wait_for(lambda status: status["job_save"] and is_protected(status))
+    lost = [machine["host"] for machine in status["machines"] if machine["pod"] == pod]
+    for host in lost:
+        lab.run(host, "ip", "link", "set", "eth0", "down")
+    began = time.monotonic()
+    for host in lost:
+        lab.power_off(host)
+    job.wait_for(lambda now: now["superstep"] > (now["resumed_from"] or 1e9))
+    record_figure("seconds until it steps again", time.monotonic() - began)
+    lines = ticker.finish(job)
+    assert (lines if pod else list(dict.fromkeys(lines))) == ticker.LINES  # pod 0 was printing
 
 
 @pytest.mark.skipif(SANITIZER is not None, reason="a sanitizer's library must be loaded first")

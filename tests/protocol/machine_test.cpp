@@ -491,6 +491,11 @@ TEST_F(EvictedAlive, CannotHaltTheJob) {
   EXPECT_FALSE(proposed_ending());
 }
 
+TEST_F(EvictedAlive, CannotHaltTheJobForItsOwnDisk) {
+  take(input::DiskFailed{"no space"});
+  EXPECT_FALSE(proposed_ending());
+}
+
 // The root's pod has a line, and word that the other pod has it too is on its way.
 class StaleVote : public OneMachine {
  protected:

@@ -114,6 +114,18 @@ TEST_F(SickMachine, StandsOutByItsLinkOnlyIfTheOthersAreFaster) {
   EXPECT_EQ(laggard_with({0ms, 60ms, 90ms}), "");
 }
 
+TEST_F(SickMachine, IsFoundAsSoonIfItIsTheLeaderThatStalls) {
+  LagMeter meter(context_, view_of({3, 4, 5}).seats);
+  for (int second = 0; second < 10; ++second) {
+    context_.now += 200ms;
+    context_.paused_for += 800ms;
+    meter.note(machine(3).id,
+               {.paused_for = context_.paused_for, .echo = context_.now.time_since_epoch()});
+    meter.look();
+  }
+  EXPECT_EQ(meter.look().value_or(Laggard{}).reason, "m3 stalled again and again");
+}
+
 TEST(Quarantine, GrowsWithEachRelapseAndIsForgotten) {
   Quarantine quarantine;
   Time now;

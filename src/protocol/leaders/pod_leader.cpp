@@ -147,7 +147,7 @@ void PodLeader::count_saves() {
 }
 
 std::optional<Duration> PodLeader::cost_of_a_move() const {
-  if (!restart_ || !pod_summaries_.own().standing.is_protected) return std::nullopt;
+  if (!restart_ || !noted_protected_ || !can_move()) return std::nullopt;
   return *restart_ + scheduler_.timer().cost();
 }
 

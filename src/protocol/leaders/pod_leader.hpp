@@ -29,7 +29,9 @@ class PodLeader {
   // It waits for nothing but spares.
   bool is_settled() const { return orders_.released || is_stranded(context_, view_); }
 
-  // A save and a restart. None until the pod is protected and has been seen to step in this view.
+  bool is_protected() const { return pod_summaries_.own().standing.is_protected; }
+
+  // A save and a restart. None until the pod has been protected, and seen to step, in this view.
   std::optional<Duration> cost_of_a_move() const;
   SaveScheduler& scheduler() { return scheduler_; }
 

@@ -38,7 +38,7 @@ Duration LagMeter::median(auto measure) const {
 }
 
 const std::optional<Laggard>& LagMeter::look() {
-  if (!reading_.allows(context_.now, 1s)) return laggard_;
+  if (!reading_.allows(context_.now_with_pauses(), 1s)) return laggard_;
   const Duration long_pause = std::max(kLeastPause, kFarWorse * median(&Reading::paused));
   const Duration long_trip = std::max(kLeastRoundTrip, kFarWorse * median(&Reading::round_trip));
   if (laggard_ && charts_.at(laggard_->member.id).score < kScoreOfALaggard / 2) laggard_.reset();

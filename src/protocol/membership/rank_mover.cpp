@@ -67,12 +67,14 @@ std::optional<Change> RankMover::fitter_seating() {
   return is_due && leader_.can_move() ? std::optional(change) : std::nullopt;
 }
 
-// Only a pod that could lose a machine at any moment of the move makes one for speed.
+// Only a pod that could lose a machine at any moment of the move makes one for a faster
+// processor. A machine that lags is sick, and may itself be why its pod is not protected just now.
 std::optional<Change> RankMover::faster_seating() {
   const std::optional<Duration> cost = leader_.cost_of_a_move();
   if (!context_.settings.slow_after || context_.settings.lone || !cost) return std::nullopt;
   const std::optional<Member> straggler = stragglers_.look();
-  if (!straggler) return std::nullopt;
+  if (!straggler || (stragglers_.is_for_its_processor() && !leader_.is_protected()))
+    return std::nullopt;
   view_changer_.scout(10 * kHeartbeat);
   if (!stragglers_.is_due(*cost)) return std::nullopt;
   const Change change{.drained = straggler,

@@ -45,7 +45,8 @@ std::optional<Member> Stragglers::look() {
   std::optional<Laggard> found = lag_meter_.look();
   is_for_its_processor_ = !found;
   if (!found) found = slowest_processor();
-  if (found && (!slowest_ || slowest_->member != found->member)) slow_since_ = context_.now;
+  if (found && (!slowest_ || slowest_->member != found->member))
+    slow_since_ = context_.now_with_pauses();
   slowest_ = std::move(found);
   return slowest_ ? std::optional(slowest_->member) : std::nullopt;
 }
@@ -55,12 +56,12 @@ Duration Stragglers::patience(Duration move) const {
 }
 
 bool Stragglers::is_due(Duration move) const {
-  return slowest_ && context_.now - slow_since_ >= patience(move);
+  return slowest_ && context_.now_with_pauses() - slow_since_ >= patience(move);
 }
 
 Swap Stragglers::swap(Duration move) const {
   const std::uint32_t before = view_.swap.in_a_row;
-  const bool is_soon = context_.now - began_ < kPatiencesToForget * patience(move);
+  const bool is_soon = context_.now_with_pauses() - began_ < kPatiencesToForget * patience(move);
   return {is_soon ? std::min(before + 1, kMostInARow) : before / 2, slowest_->reason};
 }
 

@@ -36,7 +36,7 @@ class Stragglers {
   const Context& context_;
   const PodView& view_;
   std::vector<Member> machines_ = machines_of(view_);
-  Time began_ = context_.now;
+  Time began_ = context_.now_with_pauses();
   LagMeter lag_meter_{context_, machines_};
   std::optional<Laggard> slowest_;
   Time slow_since_;

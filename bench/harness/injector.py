@@ -32,6 +32,8 @@ class Injector:
         self._holds[machine.group] += 1
         signal_group(machine.group, signal.SIGSTOP)
         await (self._pause if fault.kind == "pause" else self._crash)(machine)
+        if fault.kind == "crash":
+            await self._team.replace(machine)
 
     async def _pause(self, machine: Machine) -> None:
         self._team.record.pauses += 1
@@ -52,4 +54,3 @@ class Injector:
             signal_group(machine.group, signal.SIGKILL)
         while await asyncio.to_thread(group_lives, machine.group):
             await asyncio.sleep(0.05)
-        await self._team.replace(machine)

@@ -17,6 +17,7 @@ class Weather:
     crash_gap_s: float = 0
     loss_percent: float = 0
     jitter_ms: float = 0
+    gone_one_in: int = 0  # machines that crash together, and never return
 
 
 WEATHERS = {
@@ -25,6 +26,7 @@ WEATHERS = {
     "storm": Weather(pauses_per_s=1.14, crash_gap_s=21),
     "pauses": Weather(pauses_per_s=1.14),
     "lossy": Weather(pauses_per_s=1.14, loss_percent=1, jitter_ms=1),
+    "eighth": Weather(gone_one_in=8),
 }
 
 
@@ -33,7 +35,7 @@ class Fault:
     """Hits whichever machine does the work of `seat` at that moment, so never an idle spare."""
 
     at_s: float
-    kind: Literal["pause", "crash"]
+    kind: Literal["pause", "crash", "loss"]
     seat: int
 
 
@@ -51,4 +53,6 @@ def draw_schedule(weather: Weather, seed: int, seats: int, length_s: float) -> l
         while (at_s := window_s + draws.random() * weather.crash_gap_s) < length_s:
             faults.append(Fault(at_s, "crash", draws.randrange(seats)))
             window_s += weather.crash_gap_s
+    if step := weather.gone_one_in:
+        faults += [Fault(CALM_START_S, "loss", seat) for seat in range(seed % step, seats, step)]
     return sorted(faults)

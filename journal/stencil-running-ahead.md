@@ -155,3 +155,8 @@ The flood does not use reviews yet. Its clock would have to choose a period's st
 
 We feared that running ahead in thin rings would slow the kernel. On four machines of one busy core each, `wet` took 8.7 to 9.3 ns a cell for 9.3 to 9.6 before,
 `basin` 7.6 to 8.0 for 7.1 to 7.9, and `heat3d` 0.55 for 0.56 to 0.58. That is one run each, and within the noise.
+
+## Questions for 16 real machines
+
+One host has no uneven cores and no Zen 5. Is a cell in place dearer than with the census because of the kernel, or of the thin zones? Where does a machine's time go, by a profile?
+And what pace does the flood keep with an eighth of its machines gone and no spare, which needs cores of its own for each machine?

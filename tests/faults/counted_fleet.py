@@ -86,15 +86,17 @@ class CountedFleet(Namespace):
                 ],
             )
 
-    def root(self):
-        """Of the run that was started last."""
+    def root(self, view=0):
+        """In that view of pod 0, in the run that was started last."""
 
-        def has_planned(agent):
-            return any(
-                one["kind"] == "plan" and one["time"] >= self._started for one in agent.events()
-            )
+        def leads(agent):
+            events = (one for one in agent.events() if one["time"] >= self._started)
+            return any(e["kind"] == "view" and (e["pod"], e["view"]) == (0, view) for e in events)
 
-        return wait_until(lambda: next(filter(has_planned, self.agents.values()), None), "a plan")
+        return wait_until(lambda: next(filter(leads, self.agents.values()), None), "a root")
+
+    def number_of(self, agent):
+        return next(number for number, one in self.agents.items() if one is agent)
 
     def _elements(self, name):
         listing = subprocess.check_output([*self.prefix, *"nft -j list set ip fleet".split(), name])

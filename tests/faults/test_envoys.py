@@ -15,6 +15,7 @@ from local_cluster import ROOT, program, run, wait_until
 
 POD_OF_THE_TARGET = 64
 ENVOYS = 3
+MOST_PEERS = 150
 
 
 def is_protected(status):
@@ -32,7 +33,7 @@ def check_callers(fleet):
     assert callers <= keepers | set(JOIN_HOSTS)
 
 
-def live_through_faults(fleet, options, command, reached):
+def live_through_faults(fleet, options, command, reached, loses_root=False):
     """Calls `reached` with each stage. Returns the resumed run's root, and the output before it."""
     fleet.start(
         [number for number in fleet.numbers if number not in fleet.agents], options, command
@@ -41,15 +42,18 @@ def live_through_faults(fleet, options, command, reached):
     status = root.wait_for(lambda s: is_protected(s) and s["superstep"] > 0, "the start")
     reached("start", status)
 
-    # Neither a join host nor the root, whose status this follows.
     victims = {statistics.median_high(seated(status, pod["id"])) for pod in status["pods"]}
+    if loses_root:
+        victims = victims - seated(status, 0) | {fleet.number_of(root)}
     for victim in victims:
         os.killpg(fleet.agents[victim].launcher.pid, signal.SIGSTOP)
+    root = fleet.root(view=1)
     status = root.wait_for(
         lambda s: is_protected(s) and not any(victims & seated(s, p["id"]) for p in s["pods"]),
         "the repair",
     )
     reached("crashes", status)
+    assert {pod["rollbacks"] for pod in status["pods"]} == {1}
 
     survivors = [number for number in fleet.numbers if number not in victims]
     assert polder("stop", root).status == 0
@@ -97,25 +101,27 @@ def test_a_forecast_on_pods_of_64(as_root, request, start_job, tmp_path, record_
     calm = start_job("--shape 4 --protect off", *flood, tmp_path / "calm").finish().digest
 
     fleet = CountedFleet(start_job, tmp_path, pods, POD_OF_THE_TARGET, cold_ms=1000)
-    began, used = time.monotonic(), [0.0] * len(JOIN_HOSTS)
+    began, used = time.monotonic(), dict.fromkeys(JOIN_HOSTS, 0.0)
 
     def record(stage, _):
         nonlocal began, used
         record_figure(f"{stage}: seconds", time.monotonic() - began)
+        now = {n: 0.0 if stage == "stop" else fleet.processor_seconds(n) for n in JOIN_HOSTS}
+        if stage != "stop":
+            most = max(now[n] - used[n] for n in JOIN_HOSTS)
+            record_figure(f"{stage}: most CPU seconds of a keeper", most)
         peers, messages = fleet.peers(), fleet.messages()
         for name, numbers in (("a keeper", JOIN_HOSTS), ("another", fleet.numbers[3:])):
             record_figure(f"{stage}: most peers of {name}", max(len(peers[n]) for n in numbers))
             record_figure(f"{stage}: most messages of {name}", max(messages[n] for n in numbers))
-        now = [0.0 if stage == "stop" else fleet.processor_seconds(n) for n in JOIN_HOSTS]
-        if stage != "stop":
-            record_figure(
-                f"{stage}: most CPU seconds of a keeper", max(map(float.__sub__, now, used))
-            )
+        assert max(map(len, peers.values())) <= MOST_PEERS
         check_callers(fleet)
         fleet.forget()
         began, used = time.monotonic(), now
 
     with contextlib.closing(fleet):
         options = "--overload 4 --dead-after 10 --replace-slow off"
-        root, _ = live_through_faults(fleet, options, [*flood, tmp_path / "out"], record)
+        root, _ = live_through_faults(
+            fleet, options, [*flood, tmp_path / "out"], record, loses_root=True
+        )
         assert root.finish().digest == calm

@@ -11,8 +11,8 @@ namespace {
 // One of m0 to m14, which are the first of 64 pods, just after a change of its view.
 class InALargeFleet : public testing::Test {
  protected:
-  void become(int number) {
-    context_.emplace(Settings{.shape = Shape::parse("64x15"), .machines = 960}, machine(number),
+  void become(int number, Duration dead_after = Settings().dead_after) {
+    context_.emplace(Settings{.shape = Shape::parse("64x15"), .machines = 960, .dead_after = dead_after}, machine(number),
                      Time{} + 1h, heap());
     std::vector<PodView> views(2, {.number = ViewNumber{1}});
     for (int other = 0; other < 30; ++other) views[other / 15].seats.push_back(machine(other));
@@ -69,6 +69,8 @@ TEST_F(InALargeFleet, SoDoesAWitness) {
   become(1);
   hear(7);
   EXPECT_EQ(time_to_confirm(7), 260ms);
+  EXPECT_GT(time_to_confirm(8), 9s);
+  become(1, 10s);
   EXPECT_GT(time_to_confirm(8), 9s);
 }
 

@@ -140,11 +140,10 @@ void FailureDetector::confirm(const AlsoSilent& word) {
 }
 
 void Witness::receive(const Contact& accuser, const Probe& probe) {
-  // Silence on a link that is still waking says nothing. The accuser's own wait covers a short one.
-  const Settings& settings = context_.settings;
+  // Silence on a link that is still waking says nothing.
   const bool is_awake = context_.post.heard_within(probe.suspect.id, 2 * kKeepAwake);
-  const Duration waking = is_awake ? Duration() : wake_time(settings) - settings.dead_after;
-  const Errand fresh{accuser, probe.suspect, context_.now + kTrial + std::max(waking, Duration())};
+  const Duration trial = is_awake ? kTrial : std::max(kTrial, wake_time(context_.settings));
+  const Errand fresh{accuser, probe.suspect, context_.now + trial};
   errands_.try_emplace({accuser.id, probe.suspect.id}, fresh).first->second.renewed = context_.now;
 }
 

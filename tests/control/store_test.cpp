@@ -107,9 +107,9 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
 TEST_F(Store, CallsOpenNoSecondConnectionWhileTheFirstAwaitsItsHandshake) {
   auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
   MemberClient client(http(), address(0), StoreId{1}, [](const auto&) {});
-  for (std::uint64_t caller = 1; caller < 5; ++caller) {
+  for (std::uint64_t caller = 1; caller < 8; ++caller) {
     client.call({creation(caller, "key"), {store::CallId{10 + caller}, store::Listing{"key"}}});
-    loop_.run_for(300ms);
+    loop_.run_for(1s);
   }
   silent.non_blocking(true);
   int count = 0;
@@ -128,6 +128,22 @@ TEST_F(Store, AMemberThatIsSlowGetsFewCopiesOfACall) {
   }
   EXPECT_GT(member.requests, 1);
   EXPECT_LE(member.requests, 6);
+}
+
+TEST_F(Store, AListingThatTakesSixSecondsIsAnsweredAndAskedForOnce) {
+  SlowServer member(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
+  const std::string body = R"({"responses":[{"response_range":{}}]})";
+  member.answer = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+  member.delay = 6s;
+  bool is_answered = false;
+  MemberClient client(http(), address(0), StoreId{1},
+                      [&](const auto& replies) { is_answered = !replies.empty(); });
+  await("the listing", [&] {
+    client.call({{store::CallId{1}, store::Listing{"key"}}});
+    loop_.run_for(100ms);
+    return is_answered;
+  });
+  EXPECT_EQ(member.requests, 1);
 }
 
 TEST_F(Store, CallsShareRequestsAndEachRaceAmongThemHasOneWinner) {
@@ -153,12 +169,16 @@ TEST_F(Store, CallsShareRequestsAndEachRaceAmongThemHasOneWinner) {
   EXPECT_LE(revision() - before, 4);
 }
 
-TEST_F(Store, AWriteThatDiedWithTheLeaderIsRepeated) {
+TEST_F(Store, CallsThatDiedWithTheLeaderAreRepeated) {
   start({0, 1, 2});
   choose({0, 1, 2});
   const int old_leader = leader({0, 1, 2});
   signal_etcd(old_leader, SIGSTOP);
-  step((old_leader + 1) % 3);
+  const int caller = (old_leader + 1) % 3;
+  bool is_listed = false;
+  agents_[caller].control->list("key", [&](const auto&) { is_listed = true; });
+  step(caller);
+  await("the listing", [&] { return is_listed; });
 }
 
 TEST_F(Store, AMachineBehindEnvoysNeedsNoJoinHostAndCanBecomeAKeeper) {

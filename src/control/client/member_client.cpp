@@ -44,6 +44,11 @@ void MemberClient::call(std::vector<store::Call> calls) {
   for (store::Call& call : calls) {
     Queue& queue = std::holds_alternative<store::Write>(call.request) ? writes_ : listings_;
     const store::CallId id = call.id;
+    const auto has_it = [&](const Batch& batch) {
+      return std::ranges::count(batch.calls, id, &store::Call::id) > 0;
+    };
+    // Unlike a write, a read that is lost with the leader ends in an error.
+    if (&queue == &listings_ && std::ranges::any_of(queue.under_way, has_it)) continue;
     queue.waiting.insert_or_assign(id, std::move(call));
   }
   send(writes_);

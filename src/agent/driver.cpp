@@ -144,15 +144,15 @@ void Driver::connect() {
   const bool is_first_run = options_.settings.has_every_disk && options_.job_directory &&
                             options_.hints.empty() && !evicted_ && !options_.is_resume_attempt &&
                             options_.ended_stores.empty();
-  control_ =
-      options_.join.empty()
-          ? make_memory_control(loop_, std::move(handlers))
-          : make_etcd_control(
-                loop_,
-                {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
-                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{},
-                 options_.block, options_.ended_stores, elders(), is_first_run},
-                std::move(handlers));
+  control_ = options_.join.empty()
+                 ? make_memory_control(loop_, std::move(handlers))
+                 : make_etcd_control(
+                       loop_,
+                       {self_.member, options_.join, options_.hints, options_.directory,
+                        options_.key_file, loopback, options_.settings.machines,
+                        job_save_known_to(self_) > Superstep{}, options_.block,
+                        options_.ended_stores, elders(), is_first_run, !options_.archive.empty()},
+                       std::move(handlers));
 }
 
 // A machine that was evicted looks only for the run that goes on.

@@ -41,6 +41,7 @@ struct ControlOptions {
   std::vector<std::string> elders;
 
   bool is_first_run = false;  // no other can be live, so the join hosts need not listen for one
+  bool has_archive = false;   // which has a vote too, so that half of the elders are enough
 };
 
 struct CallingHost {
@@ -116,6 +117,8 @@ class Control {
 
   // Whether the store is known to take no transaction now, so that no pod could recover.
   virtual bool is_down() const = 0;
+  // And no election or restart of a member can mend that, unless silent machines come back.
+  virtual bool has_lost_keepers() const = 0;
 };
 
 // As Settings::overload, if this host runs that many agents.

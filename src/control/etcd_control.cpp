@@ -76,6 +76,7 @@ class EtcdControl final : public Control {
   bool keeps_store() const override { return keeps_store_; }
   bool is_healed() const override { return is_healed_; }
   bool is_down() const override { return lacks_quorum_ || access_.is_lost(); }
+  bool has_lost_keepers() const override { return access_.has_lost_keepers(); }
 
  private:
   template <class... Arguments>

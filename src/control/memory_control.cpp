@@ -37,6 +37,7 @@ class MemoryControl final : public Control {
   bool keeps_store() const override { return false; }
   bool is_healed() const override { return true; }
   bool is_down() const override { return false; }
+  bool has_lost_keepers() const override { return false; }
 
  private:
   control::Mailbox mailbox_;

@@ -12,7 +12,9 @@
 #include "protocol/lifecycle/spare_file_server.hpp"
 #include "protocol/membership/departure.hpp"
 #include "protocol/membership/loss_watch.hpp"
+#include "protocol/membership/offices.hpp"
 #include "protocol/membership/spare_contacts.hpp"
+#include "protocol/membership/store_watch.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/observations/cause_holder.hpp"
 #include "protocol/observations/footprint_trails.hpp"
@@ -94,6 +96,8 @@ class Machine::Parts {
   DiskRecorder disk_recorder_{context_, self_.record};
   Applicant applicant_{context_, self_, disk_recorder_};
   SpareContacts spare_contacts_{context_};
+  OfficeBoard office_board_{context_};
+  StoreWatch store_watch_;
   Copier copier_{context_};
   Prefetcher prefetcher_{context_, copier_};
   FootprintTrails footprint_trails_{context_};  // which may come before its seat does
@@ -290,6 +294,9 @@ void Machine::Parts::learn(const StoreEntry& entry) {
     if (unfit_keepers_.insert(id).second && id == context_.self.id)
       context_.emit(effect::Note{"unfit", entry.value});
     if (context_.roster) choose_keepers();
+  } else if (entry.key == keys::kOffices && context_.plan) {
+    if (auto news = office_board_.hear(entry)) install(news->pod, std::move(news->view));
+    if (!exited_) choose_keepers();
   } else if (keys::is_view(entry.key)) {
     install(keys::pod_in(entry.key), decode<PodView>(entry.value));
   }
@@ -548,7 +555,11 @@ void Machine::Parts::check_silence() {
                                   index(*context_.roster->pod_of(id)), seconds(cut_off),
                                   name_of({id}), context_.self.name));
   }
-  if (pod_member_ && !pod_member_->is_leaving()) watch_for_losses(context_);
+  if (pod_member_ && !pod_member_->is_leaving()) {
+    watch_for_losses(context_);
+    store_watch_.think(context_);
+    if (pod_member_->is_root()) office_board_.announce_changes();
+  }
   check_waits();
   // Nobody tells a machine that is leaving of the next view.
   if (pod_member_ && (context_.draining_since || pod_member_->is_leaving()))

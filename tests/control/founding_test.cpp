@@ -127,9 +127,11 @@ TEST_F(Founding, AnEndingRunTrapsNobodyAndCannotTouchTheNext) {
 
 class Elders : public Fleet {
  protected:
-  void launch_elder(int machine) {
+  void launch_elder(int machine, const Machines& elders = {2, 3, 4, 5, 6},
+                    bool has_archive = false) {
     ControlOptions given = options(machine);
-    for (int elder = 2; elder < 7; ++elder) given.elders.push_back(address(elder));
+    for (const int elder : elders) given.elders.push_back(address(elder));
+    given.has_archive = has_archive;
     launch(machine, given);
   }
 };
@@ -144,6 +146,19 @@ TEST_F(Elders, AMajorityFoundsWithoutTheJoinHostsAndThoseJoinLater) {
   step(3);
   start({0, 1});
   step(0);
+}
+
+TEST_F(Elders, NobodyWaitsForOneThatHasMissedItsOwnAppointment) {
+  launch_elder(3, {4, 5, 6});
+  for (int machine : {4, 5}) launch_elder(machine, {3, 4, 5});
+  await_joined();
+  step(3);
+}
+
+TEST_F(Elders, HalfOfThemAreEnoughWithAnArchive) {
+  for (int machine : {3, 4, 5}) launch_elder(machine, {0, 1, 2, 3, 4, 5}, true);
+  await_joined();
+  step(3);
 }
 
 TEST_F(Elders, AStoreWithoutAPlanGivesWayToOneThatHasOne) {

@@ -179,9 +179,21 @@ TEST_F(Envoys, AStoreThatIsDownDrawsNoCrowd) {
   await([&] { return all([](const Machine& machine) { return machine.access->is_lost(); }); });
   run_for(10s);
   EXPECT_EQ(machines_[12].peers, std::set({0, 4, 8}));
+  EXPECT_TRUE(all([](const Machine& machine) { return !machine.access->has_lost_keepers(); }));
   announce({});
   put(12, "job/a");
   EXPECT_FALSE(machines_[12].access->is_lost());
+}
+
+TEST_F(Envoys, FindThatTooFewKeepersAreLeftAlsoIfANewAgentHasTheAddressOfOne) {
+  start();
+  machines_.erase(29);
+  for (const int keeper : {30, 31}) machines_[keeper].access->note_own_member_lost();
+  run_for(10s);
+  EXPECT_FALSE(machines_[0].access->has_lost_keepers());
+  machines_[30].access =
+      std::make_unique<StoreAccess>(StoreAccess::Options{MachineId{99}, "30"}, now_);
+  EXPECT_LT(await([&] { return machines_[0].access->has_lost_keepers(); }), 3s);
 }
 
 TEST_F(Envoys, MergeEqualListings) {
@@ -210,15 +222,18 @@ TEST_F(Envoys, NeverAnswerWithAListingFromBeforeTheQuestion) {
   EXPECT_EQ(sizes, std::vector<std::size_t>(6, 1));
 }
 
-TEST_F(Envoys, AllRepeatsOfAWriteHaveOneTicket) {
+TEST_F(Envoys, AllRepeatsOfAWriteHaveOneTicketAndSlowDownToOneASecond) {
   start();
   loses_replies_ = true;
-  for (int repeat = 0; repeat < 30; ++repeat) {
-    machines_[12].access->transact(
-        {.put = {{"key", "x"}}}, [](bool) {}, now_);
-    run_for(100ms);
-  }
-  EXPECT_GT(calls_, kEnvoys);
+  const auto repeat_for = [&](Duration length) {
+    for (const Time end = now_ + length; now_ < end; run_for(100ms)) {
+      machines_[12].access->transact(
+          {.put = {{"key", "x"}}}, [](bool) {}, now_);
+    }
+    return std::exchange(calls_, 0);
+  };
+  EXPECT_GT(repeat_for(3s), kEnvoys);
+  EXPECT_LE(repeat_for(5s), 6 * keepers_.size());
   EXPECT_EQ(tickets_.size(), 1);
 }
 

@@ -13,7 +13,8 @@ class StoreExaminer {
   // None if it is as the protocol last heard.
   std::optional<StoreHealth> examine(const Control& control) {
     const bool matters = is_chosen_keeper_ || control.keeps_store();
-    const StoreHealth health = control.is_down()                 ? StoreHealth::kDown
+    const StoreHealth health = control.has_lost_keepers()        ? StoreHealth::kLost
+                               : control.is_down()               ? StoreHealth::kDown
                                : matters && !control.is_healed() ? StoreHealth::kFragile
                                                                  : StoreHealth::kSound;
     return std::exchange(health_, health) == health ? std::nullopt : std::optional(health);

@@ -62,9 +62,11 @@ struct Greeting {
   std::optional<Location> location;  // only once that store has answered this very agent
   bool has_job_save = false;         // as in its options
   bool has_plan = false;             // its store
-  bool turns_to_elders = false;      // for want of join hosts
+  // For want of join hosts. Elders may have different lists of each other, so each says whether its
+  // own list lets it propose.
+  bool can_propose_as_elder = false;
   POLDER_FIELDS(machine, address, phase, proposal, location, has_job_save, has_plan,
-                turns_to_elders)
+                can_propose_as_elder)
 };
 
 }  // namespace polder::control

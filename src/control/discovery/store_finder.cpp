@@ -78,6 +78,7 @@ StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Gre
       own_(own),
       join_(options.join),
       elders_(options.elders),
+      has_archive_(options.has_archive),
       listen_first_(options.is_first_run ? Duration() : kListenFirst),
       handlers_(std::move(handlers)),
       shunned_(options.ended_stores),
@@ -154,7 +155,7 @@ void StoreFinder::choose_council() {
   if (!greetings_of(join_).empty() && !has_asked_council_ && now() < started_ + kListenAtMost)
     return;
   if (!has_asked_council_) short_since_ = now();
-  own_.turns_to_elders = is_short && !elders_.empty() && now() >= *short_since_ + kJoinHostsLimit;
+  turns_to_elders_ = is_short && !elders_.empty() && now() >= *short_since_ + kJoinHostsLimit;
   ask_council();
 }
 
@@ -166,7 +167,11 @@ void StoreFinder::ask_council() {
 
 const std::vector<std::string>& StoreFinder::council() const {
   if (own_.proposal) return own_.proposal->elders.empty() ? join_ : own_.proposal->elders;
-  return own_.turns_to_elders ? elders_ : join_;
+  return turns_to_elders_ ? elders_ : join_;
+}
+
+std::size_t StoreFinder::quorum() const {
+  return has_archive_ && &council() != &join_ ? (council().size() + 1) / 2 : majority_of(council());
 }
 
 void StoreFinder::negotiate() {
@@ -192,7 +197,7 @@ void StoreFinder::negotiate() {
       std::ranges::count_if(greetings_of(council()), [&](const Greeting* host) {
         return host->proposal && host->proposal->store == own_.proposal->store;
       });
-  if (signatures < majority_of(council())) return;
+  if (signatures < quorum()) return;
   found();
   handlers_.try_store(Location{own_.proposal->store, {.voters = own_.proposal->founders}});
 }
@@ -224,14 +229,18 @@ void StoreFinder::propose_if_first() {
   std::erase_if(willing, [](const Greeting* host) {
     return host->phase != Phase::kWilling || host->proposal;
   });
-  if (willing.size() < majority_of(council())) return majority_since_.reset();
+  own_.can_propose_as_elder =
+      turns_to_elders_ && willing.size() >= quorum() && std::ranges::count(willing, &own_) > 0;
+  if (willing.size() < quorum()) return majority_since_.reset();
   if (!majority_since_) majority_since_ = now();
-  const auto first = std::ranges::find(willing, own_.turns_to_elders, &Greeting::turns_to_elders);
+  const auto first = turns_to_elders_
+                         ? std::ranges::find_if(willing, &Greeting::can_propose_as_elder)
+                         : willing.begin();
   if (first == willing.end() || (*first)->machine != own_.machine) return;
   if (willing.size() < council().size() && now() < *majority_since_ + kStragglerLimit) return;
 
   Proposal proposal{.store = random_store_id()};
-  if (own_.turns_to_elders) proposal.elders = elders_;
+  if (turns_to_elders_) proposal.elders = elders_;
   for (const Greeting* host : willing) {
     proposal.signatories.push_back(host->machine);
     if (proposal.founders.size() < kMaxFounders) proposal.founders.push_back(host->address);

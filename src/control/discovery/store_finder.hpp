@@ -64,7 +64,8 @@ class StoreFinder {
   std::vector<const Greeting*> greetings() const;
   // Those of them that answer, in order, each machine once.
   std::vector<const Greeting*> greetings_of(const std::vector<std::string>& addresses) const;
-  const std::vector<std::string>& council() const;  // a majority of whom found a store
+  const std::vector<std::string>& council() const;
+  std::size_t quorum() const;  // of the council, which it takes to found a store
   std::optional<Location> live_run() const;
 
   HttpClient& http_;
@@ -74,6 +75,7 @@ class StoreFinder {
   Greeting& own_;
   std::vector<std::string> join_;
   std::vector<std::string> elders_;
+  bool has_archive_;
   Duration listen_first_;
   Handlers handlers_;
   std::map<std::string, Contact> contacts_;
@@ -84,7 +86,8 @@ class StoreFinder {
   std::optional<Time> strangers_since_;
   Time signed_at_;
   Duration founding_limit_ = std::chrono::seconds(5);
-  bool founded_ = false;  // the signed proposal has been acted on
+  bool founded_ = false;          // the signed proposal has been acted on
+  bool turns_to_elders_ = false;  // for want of join hosts
   bool has_asked_council_ = false;
   bool failed_ = false;
   Timer next_report_;

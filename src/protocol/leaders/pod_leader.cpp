@@ -190,7 +190,7 @@ bool PodLeader::is_protected(const Condition& condition) const {
       context_.decisions.job_save == Superstep{} || next.pod == pod_ ||
       (next.standing.condition.files_whole && !pod_summaries_.is_outdated(next));
   const auto lacks_the_store = [&](const Summary& pod) {
-    return pod.pod != pod_ && pod.standing.condition.store == StoreHealth::kDown;
+    return pod.pod != pod_ && pod.standing.condition.store >= StoreHealth::kDown;
   };
   const std::vector<Member> keepers = context_.roster->keepers();
   if (keepers.size() == 2 && includes(machines_, keepers.front().id)) return false;

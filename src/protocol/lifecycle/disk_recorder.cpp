@@ -70,6 +70,7 @@ bool DiskRecorder::is_behind() const {
   };
   return !is_of_this_job() || record_->run != context_.plan->run ||
          decisions.secured > record_->job_save || decisions.voters > record_->voters ||
+         record_->elders != context_.plan->elders ||
          std::ranges::any_of(context_.entries, is_unrecorded) ||
          (decisions.stopping && !record_->was_stopped) ||
          (decisions.needs_causes && !record_->needs_causes);

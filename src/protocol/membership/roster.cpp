@@ -67,8 +67,8 @@ std::vector<std::size_t> keepers_places(std::size_t seats) {
 }
 
 Roster::Roster(Seating seating, std::vector<PodView> views)
-    : seating_(std::move(seating)), keeping_pods_{Pod{0}, views.size()} {
-  for (const Pod pod : keeping_pods_) install(pod, std::move(views[index(pod)]));
+    : seating_(std::move(seating)), watched_pods_{Pod{0}, views.size()} {
+  for (const Pod pod : watched_pods_) install(pod, std::move(views[index(pod)]));
 }
 
 bool Roster::install(Pod pod, PodView view) {
@@ -157,21 +157,35 @@ std::vector<Member> Roster::keepers() const {
   return fit.size() == kKeepers || unfit_keepers_.empty() ? fit : keepers_without({});
 }
 
+bool Roster::can_keep_the_store(Pod pod) const {
+  return keepers_in(pod, unfit_keepers_).size() == kKeepers;
+}
+
+std::vector<Member> Roster::keepers_in(Pod pod, const std::set<MachineId>& excluded) const {
+  std::vector<Member> chosen;
+  for (const std::size_t place : keepers_places(view(pod).seats.size())) {
+    const Member& member = view(pod).seats[place];
+    if (!excluded.contains(member.id) && !shares_domain(chosen, member)) chosen.push_back(member);
+    if (chosen.size() == kKeepers) break;
+  }
+  return chosen;
+}
+
 std::vector<Member> Roster::keepers_without(const std::set<MachineId>& excluded) const {
+  std::vector<Pod> pods;
+  for (const Pod pod : watched_pods_) pods.push_back(pod);
+  if (distant_keeping_pod_ && has(*distant_keeping_pod_)) pods.push_back(*distant_keeping_pod_);
   std::vector<Member> scattered;
-  for (const Pod pod : keeping_pods_) {
-    std::vector<Member> together;
-    for (const std::size_t place : keepers_places(view(pod).seats.size())) {
-      const Member& member = view(pod).seats[place];
-      if (excluded.contains(member.id)) continue;
-      if (!shares_domain(together, member)) together.push_back(member);
-      if (together.size() == kKeepers) return together;
+  for (const Pod pod : pods) {
+    std::vector<Member> together = keepers_in(pod, excluded);
+    if (together.size() == kKeepers) return together;
+    for (const Member& member : together) {
       if (scattered.size() < kKeepers && !shares_domain(scattered, member))
         scattered.push_back(member);
     }
   }
   // Two keepers would not outlive the crash of either.
-  for (const Pod pod : keeping_pods_) {
+  for (const Pod pod : pods) {
     for (const Member& member : view(pod).seats) {
       if (excluded.contains(member.id)) continue;
       if (scattered.size() == 2 && !includes(scattered, member.id)) scattered.push_back(member);

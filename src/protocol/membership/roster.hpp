@@ -24,7 +24,7 @@ std::vector<std::size_t> keepers_places(std::size_t seats);
 
 class Roster {
  public:
-  // With the views of the first pods, which are the ones that may keep the store.
+  // With the views of the first pods, which every machine watches.
   Roster(Seating seating, std::vector<PodView> views);
 
   // False if the view is not news.
@@ -61,17 +61,22 @@ class Roster {
   // All in the first pod that has the domains, so that one crash in every pod takes only one.
   // Machines that are unfit count only if there are not three others.
   std::vector<Member> keepers() const;
+  bool can_keep_the_store(Pod pod) const;
+  // Of the pods that are not watched, only this one counts for `keepers`.
+  void set_distant_keeping_pod(std::optional<Pod> pod) { distant_keeping_pod_ = pod; }
   void set_unfit_keepers(std::set<MachineId> machines) { unfit_keepers_ = std::move(machines); }
   const std::set<MachineId>& unfit_keepers() const { return unfit_keepers_; }
 
  private:
+  std::vector<Member> keepers_in(Pod pod, const std::set<MachineId>& excluded) const;
   std::vector<Member> keepers_without(const std::set<MachineId>& excluded) const;
   void add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) const;
   std::size_t offset(Seat seat) const { return seating_.seats(seating_.pod_of(seat)).offset(seat); }
 
   Seating seating_;
   std::size_t pod_count_ = seating_.pods().count;
-  Range<Pod> keeping_pods_;
+  Range<Pod> watched_pods_;
+  std::optional<Pod> distant_keeping_pod_;
   std::map<Pod, PodView> views_;
   std::unordered_map<MachineId, Pod> pods_;
   std::set<MachineId> unfit_keepers_;

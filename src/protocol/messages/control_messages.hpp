@@ -88,6 +88,7 @@ enum class StoreHealth : std::uint8_t {
   kSound,
   kFragile,  // this machine is or will be a keeper, and the store might not outlive its loss
   kDown,     // so no pod could recover
+  kLost,     // the same, since half of its keepers or more are gone
 };
 
 // What a machine, or all machines of a pod, can say for themselves.

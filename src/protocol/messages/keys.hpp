@@ -17,6 +17,8 @@ inline const std::string kEnding = std::string(kWatchedPrefix) + "ending";
 // In place of a plan, once a second store is known that this one must give way to.
 inline const std::string kAbandoned = std::string(kWatchedPrefix) + "abandoned";
 
+inline const std::string kOffices = std::string(kWatchedPrefix) + "offices";
+
 // Why that machine's member of the store does not start, as text.
 inline const std::string kUnfit = std::string(kWatchedPrefix) + "unfit/";
 inline std::string unfit(MachineId id) { return fmt::format("{}{}", kUnfit, index(id)); }

@@ -49,7 +49,7 @@ void StoreAccess::try_store(StoreId store, std::vector<std::string> keepers) {
     store_ = store;
     watched_ = {};
     at_first_word_ = {};
-    has_own_member_ = false;
+    has_own_member_ = has_kept_ = false;
     uplinks_.clear();
   }
   uplinks_.set_keepers(std::move(keepers));
@@ -102,7 +102,7 @@ void StoreAccess::note_refused(const std::string& address) {
 
 void StoreAccess::take_own_news(StoreId store, Revision up_to, std::vector<Change> changes) {
   if (store != store_) return;
-  has_own_member_ = true;
+  has_own_member_ = has_kept_ = true;
   watched_.take({.up_to = up_to, .changes = std::move(changes)});
 }
 
@@ -116,7 +116,13 @@ Standing StoreAccess::standing() const {
                       : has_own_member_                         ? Reach::kKeeper
                       : uplinks_.best_reach() == Reach::kKeeper ? Reach::kEnvoy
                                                                 : Reach::kNone;
-  return {reach, is_closed_ || watched_.contains(keys::kEnding), options_.has_job_save};
+  return {reach, is_closed_ || watched_.contains(keys::kEnding), options_.has_job_save, has_kept_};
+}
+
+bool StoreAccess::has_lost_keepers() const {
+  if (!is_lost_ || keepers().empty()) return false;
+  const std::size_t own = has_kept_ ? 0 : std::ranges::count(keepers(), options_.address);
+  return 2 * (own + uplinks_.count_lost_keepers()) >= keepers().size();
 }
 
 void StoreAccess::send_calls() {

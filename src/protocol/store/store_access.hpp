@@ -68,6 +68,8 @@ class StoreAccess {
   const std::vector<std::string>& keepers() const { return uplinks_.keepers(); }
   bool is_envoy() const { return uplinks_.is_envoy(); }
   bool is_lost() const { return is_lost_; }  // no way has led to the store for some seconds
+  // And too few of its keepers are left for a quorum. Only envoys find that out.
+  bool has_lost_keepers() const;
   bool owes_news() const { return !followers_.have_heard_all(); }
 
  private:
@@ -85,6 +87,7 @@ class StoreAccess {
   bool is_searching_ = false;
   bool has_joined_ = false;
   bool has_own_member_ = false;
+  bool has_kept_ = false;
   bool is_closed_ = false;
   bool is_lost_ = false;
   ConditionTimer unserved_;

@@ -67,9 +67,10 @@ struct Standing {
   Reach reach{};
   bool is_ending = false;     // its run
   bool has_job_save = false;  // on its disk, when it started
+  bool has_kept = false;      // this very agent has had a member of the store
 
   bool operator==(const Standing&) const = default;
-  POLDER_FIELDS(reach, is_ending, has_job_save)
+  POLDER_FIELDS(reach, is_ending, has_job_save, has_kept)
 };
 
 // Makes its sender a follower for some seconds, who is told of every change to a watched key.

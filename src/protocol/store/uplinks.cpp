@@ -92,6 +92,15 @@ bool Uplinks::hears_only_blank_disks() const {
   return hears_any;
 }
 
+std::size_t Uplinks::count_lost_keepers() const {
+  return std::ranges::count_if(keepers_, [&](const std::string& keeper) {
+    const auto found = links_.find(keeper);
+    if (found == links_.end()) return false;
+    const Link& link = found->second;
+    return has_failed(link) || (link.standing && !link.standing->has_kept);
+  });
+}
+
 // An envoy that answers is enough, even if the store behind it does not. Or the whole fleet would
 // call on keepers that are in trouble already.
 void Uplinks::find_envoys() {

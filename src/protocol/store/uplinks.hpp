@@ -43,6 +43,8 @@ class Uplinks {
   bool is_envoy() const { return is_envoy_; }
   Reach best_reach() const;  // among those that answer
   bool hears_only_blank_disks() const;
+  // Other keepers that are silent, or whose address a new agent has taken.
+  std::size_t count_lost_keepers() const;
 
   // Those with at least that reach, the most promising first.
   std::vector<std::string> ways(Reach least) const;

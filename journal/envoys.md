@@ -95,3 +95,8 @@ A job on one host listened for 0.3 s for a live run, which its lock rules out. A
 
 - Offers are still keys in etcd, written in batches, and each founder lists them all.
 - `wake_time`, the failure detector's patience with a cold link, is 10 ms for each machine up to 10 s. A fixed 10 s would slow the recovery of small jobs, unless witnesses and spares keep their links awake.
+
+## Questions for real machines
+
+On one host, 1,040 agents now start `coast`, lose one in every pod, stop, resume and finish with the right digest. That host hides cold links, and shares one disk and its cache.
+Does `coast` start and finish when each machine has only its own tiles? We ask 52 one-core machines first. Then the most that can be had: how long until all workers run, until the first step, and until all pods are protected after a crash in each?

@@ -128,13 +128,13 @@ class Slice {
 
   // A node's value. In a kernel it is the old one, and its cell may be anywhere within the reach.
   template <class T>
-  T read(Network<T> network, std::size_t node) const {
+  T read(CellNetwork<T> network, std::size_t node) const {
     return Node<T, N>(raw_, {network.id, node}).value();
   }
 
   // Calls `visit(node)` for each of the network's nodes in the box, by cell and then by number.
   template <class T, class Visit>
-  void for_each_node(Network<T> network, Visit visit) const {
+  void for_each_node(CellNetwork<T> network, Visit visit) const {
     if (raw_.networks == nullptr) return;
     for (const std::size_t number : raw_.networks->nodes_in(network.id, raw_.box)) {
       visit(Node<T, N>(raw_, {network.id, number}));
@@ -144,7 +144,7 @@ class Slice {
   // Sets each of those nodes to `formula(node)`, which may also change the node's cell. A node that
   // a kernel does not set keeps its value.
   template <class T, class Formula>
-  void set(Network<T> network, Formula formula) const {
+  void set(CellNetwork<T> network, Formula formula) const {
     for_each_node(network, [&](const Node<T, N>& node) {
       T value = formula(node);
       raw_.networks->set(raw_, {network.id, node.number()}, core::without_padding(value));
@@ -154,7 +154,7 @@ class Slice {
   // In a slice of own(). Calls `visit(link, age, value)` for the values that are yet to be heard,
   // each of which comes up once in the whole job. It may change them. The last step's have age 0.
   template <class T, class Visit>
-  void for_each_in_transit(Network<T> network, Visit visit) const {
+  void for_each_in_transit(CellNetwork<T> network, Visit visit) const {
     if (raw_.networks == nullptr) return;
     for (const auto& [link, age, bytes] : raw_.networks->in_transit(raw_, network.id)) {
       T value = core::value_in<T>(bytes);
@@ -257,8 +257,8 @@ class Stencil {
 
   // A node on each of the `cells`, numbered in that order. Their cells are always stirred.
   template <Plain T>
-  Network<T> network(std::string name, const std::vector<Point<N>>& cells,
-                     std::vector<Link> links = {}) {
+  CellNetwork<T> network(std::string name, const std::vector<Point<N>>& cells,
+                         std::vector<CellLink> links = {}) {
     core::NetworkSpec spec{std::move(name), sizeof(T), {}, std::move(links)};
     for (const Point<N>& cell : cells) spec.cells.push_back(core::widen(cell));
     return {core_->add_network(std::move(spec))};

@@ -41,7 +41,7 @@ struct Advanced {
 
 // In a network, node `to` hears what node `from` set `delay` steps before. A delay of 0 stands for
 // the least that their distance allows.
-struct Link {
+struct CellLink {
   std::size_t from = 0;
   std::size_t to = 0;
   Index delay = 0;
@@ -122,7 +122,7 @@ struct NetworkSpec {
   std::string name;
   std::size_t element_bytes = 0;
   std::vector<Point<3>> cells;  // by node
-  std::vector<Link> links;
+  std::vector<CellLink> links;
 };
 
 struct NodeId {

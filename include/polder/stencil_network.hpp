@@ -9,7 +9,7 @@ namespace polder {
 
 // Nodes that each sit on one cell, and take a new value at every step. They start as zeros.
 template <Plain T>
-struct Network {
+struct CellNetwork {
   std::size_t id = 0;
 };
 

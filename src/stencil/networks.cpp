@@ -43,7 +43,7 @@ Networks::Networks(const Grid& grid, std::span<const core::NetworkSpec> specs)
   for (const core::NetworkSpec& spec : specs) {
     Wiring wiring{lines_.size(), lines_.size() + spec.links.size()};
     wiring.lines_from.resize(spec.cells.size());
-    const auto add_line = [&](const Link& link) {
+    const auto add_line = [&](const CellLink& link) {
       wiring.lines_from[link.from].push_back(lines_.size());
       lines_.emplace_back(spec.cells[link.from], spec.cells[link.to], link.delay, grid.reach,
                           spec.element_bytes);

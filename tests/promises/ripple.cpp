@@ -70,11 +70,11 @@ class Ripple {
     return 3 * node.value() + cell;
   }
 
-  std::optional<polder::Network<Word>> declare_chain() {
+  std::optional<polder::CellNetwork<Word>> declare_chain() {
     constexpr std::size_t kNodes = 5;
     if (options_.seed / 1000 != 1) return std::nullopt;
     std::vector<polder::Point<N>> cells;
-    std::vector<polder::Link> links;
+    std::vector<polder::CellLink> links;
     for (std::size_t node = 0; node < kNodes; ++node) {
       cells.push_back(all(static_cast<Index>(size_ / kNodes * node)));
       if (node > 0) links.push_back({node - 1, node});
@@ -155,7 +155,7 @@ class Ripple {
       for (std::size_t at = N; at-- > 0 && ++point[at] == box.end[at];) point[at] = box.begin[at];
     }
   });
-  std::optional<polder::Network<Word>> chain_ = declare_chain();
+  std::optional<polder::CellNetwork<Word>> chain_ = declare_chain();
   polder::State<Word> watched_ = job_.state<Word>("watched");
   polder::State<Word> sum_ = job_.state<Word>("sum");
 };

@@ -47,7 +47,8 @@ TEST(StencilMisuse, NoneInTwoStencilsWithLikeFields) {
   EXPECT_EQ(failure_of(program), "");
 }
 
-std::string failure_to_link(const std::vector<Point<2>>& cells, const std::vector<Link>& links) {
+std::string failure_to_link(const std::vector<Point<2>>& cells,
+                            const std::vector<CellLink>& links) {
   return failure_of([&](Job& job) { Plate(job).network<int>("pipes", cells, links); });
 }
 

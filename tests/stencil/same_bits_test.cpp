@@ -35,7 +35,7 @@ struct Blots {
   bool reaches_by_rules = false;  // while the stencil declares 1
   bool is_ended_by_review = false;
   std::vector<Point3> nodes;
-  std::vector<Link> links;
+  std::vector<CellLink> links;
   std::array<bool, 3> wraps{};
 
   Point3 wrapped(Point3 point) const {
@@ -301,7 +301,7 @@ class Divided {
   Field<Word> values_;
   Record<std::uint64_t> totals_;
   Constant<Word> ground_;
-  std::optional<Network<Word>> network_;
+  std::optional<CellNetwork<Word>> network_;
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;
   State<std::uint64_t> cells_;

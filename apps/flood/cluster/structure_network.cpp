@@ -7,11 +7,11 @@ namespace {
 
 using Node = polder::Node<NodeState, 2>;
 
-polder::Network<NodeState> declare(polder::Stencil<2>& stencil, const Wiring& wiring) {
+polder::CellNetwork<NodeState> declare(polder::Stencil<2>& stencil, const Wiring& wiring) {
   std::vector<polder::Point<2>> cells;
   cells.reserve(wiring.nodes.size());
   for (const auto& [row, column] : wiring.nodes) cells.emplace_back(row, column);
-  std::vector<polder::Link> links;
+  std::vector<polder::CellLink> links;
   links.reserve(wiring.links.size());
   for (const auto& [from, to, delay] : wiring.links) links.push_back({from, to, delay});
   return stencil.network<NodeState>("structures", cells, std::move(links));

@@ -28,7 +28,7 @@ class StructureNetwork {
  private:
   const polder::Stencil<2>& stencil_;
   std::size_t links_;
-  polder::Network<NodeState> network_;
+  polder::CellNetwork<NodeState> network_;
   polder::List<NodeRecord> collected_;
   EditorMail<NodeRecord> mail_;
 };

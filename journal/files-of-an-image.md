@@ -43,5 +43,4 @@ Two runs of `tests/mpi/programs/files.c`, with 37 crashes and 10 kills of the wh
 ## What is left
 
 A command of `system()` that a fault cuts short is refused, as nothing tells what it has done.
-Hosts with a shared file system were only namespaces on one kernel, so no test has met NFS. For a file on another file system than the starting folder's, a replay on another host or after a reboot still goes by its name and time stamp.
-[Resumes that observe afresh](taking-back-files.md) have their own entry.
+The signs of the same disk in the table above have since given way to [notes beside the files](taking-back-files.md), which also serve resumes that observe afresh.

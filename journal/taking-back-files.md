@@ -1,34 +1,68 @@
-# Taking back what an MPI program wrote after its save
+# Notes beside an MPI program's files
 
 ## The problem
 
-[A replay writes each change once](files-of-an-image.md) because its receipt is an observed value. A resume with `--accept-changed-inputs` drops those values. It found the files as the last run had left them,
-so it doubled appends, counted twice, and failed on a `mkdir` that had worked before. The first two ended with status 0. Our own messages send users to that flag.
+[A replay writes each change once](files-of-an-image.md) because its receipt is an observed value. That leaves two questions. Has the disk that a replay sees had the change?
+And what must a resume take back that drops the observed values, as with `--accept-changed-inputs`? Without an answer to the second, such a resume doubled appends and counted twice, with status 0.
+
+The first design answered the first question by five signs: the boot, the mount namespace, a folder's inode, a file's inode and time stamp, and an identity in the starting folder.
+For the second it kept, in the starting folder, each file's size or its content up to 1 MiB. A second reading found five ways to a wrong file, and tests then showed each:
+
+| case | what went wrong |
+|---|---|
+| the starting folder is not shared, or not writable | the notes were elsewhere or nowhere, so appends doubled, and one of several equal lines was lost |
+| files on another file system, after a reboot | no sign held, so renamed files were made again |
+| files over 1 MiB, and renamed folders | they were left as they were, with no notice |
+| a snapshot that keeps inodes, or a log that the user removes | every sign held, and the changes were missing |
+| two open descriptors of one file, by different paths | one did not see the other's held writes |
+
+The first four have one cause: what was known of a file lay somewhere else than the file.
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | option | fails on |
 |---|---|
-| cut each file back to the size that the image knows | files that are first written after the save, and files with several writers, where it cuts off lines from before the save |
+| cut each file back to the size that the image knows | files that are first written after the save, and files with several writers |
 | let each save look at the sizes | ranks save at different times, so one may see what another has appended since |
 | refuse files that are newer than the save | it compares the clocks of hosts and servers, and refuses nearly every job with a log |
-| let the ranks compare what they know, in extra supersteps | they still know nothing of later files, and a later replay would need those supersteps too |
-| a note in an extended attribute of the file | NFS 3 has none, and it goes when the file does |
-| keep removed files by hard links | a model that replaces a large restart file often would fill its disk between two job saves |
-| before a file's first change after each save, sync a note of how it was | hosts that do not share the starting folder, and large files that are replaced |
-
-A journal on the disk had been turned down for rollbacks, since one pod would undo while another goes on. In these resumes all pods start from one superstep, so that objection falls.
-The other, that it keeps every overwritten byte, is met by keeping only sizes, and the content of files of up to 1 MiB.
+| a note in an extended attribute | NFS 3 has none, and it goes when the file does |
+| keep the notes with the cause log | every overwritten byte would cross the network to three disks, and it still cannot tell a snapshot from the disk |
+| an identity for each file system | the root of a mount can seldom be written, and a snapshot has the same one |
+| notes in each file's own folder | every folder that the program makes, renames or zips would have them |
+| notes in the starting folder | the table above |
+| **notes in the nearest folder above the file, on its mount** | see the end |
 
 ## Choices within it
 
-- **Notes tell states, not steps.** The first note of a path at or after the save decides. So paths need no order among them, and a second attempt after a fault does no harm.
-- **One rank acts for all, under a lock.** If each undid its own changes, one could cut off what another had just appended in the new run.
-- **The lock's file says that the work is under way.** The run has given up the observed values before any worker can refuse, so the next resume owes the same work, even without the flag.
-- **Nothing is deleted.** The end of a file may be a person's, or another job's. It is copied aside first.
+- **A disk has had a batch if its own notes say so.** Nothing else counts, so boots, inodes and mounts have no say. A snapshot takes the notes back with the files.
+- **Notes are steps back, not states.** States need no order, but cannot say that a folder was renamed. Steps are taken last first, and struck out one by one, so a fault in between does no harm.
+- **The order needs no lock.** A rank takes a turn, by growing one file, after it has looked and before it changes anything. Two ranks get equal turns only if neither saw the other's change.
+  Supersteps cannot order ranks that all empty one file at once, and a lock would make all wait for a frozen rank.
+- **Any size is kept.** We had turned down hard links because a large restart file would fill the disk. But notes are now trimmed at saves, and not at the next write, so the old file lives only for two job saves.
+  A file that is newer than the last save is not kept at all. If the disk is full, the job goes on without the copy, and only a resume that needs it is refused.
+- **The planner names the timeline.** A run with no observed values to replay begins a new one, and the image knows where each earlier one was left. So any host can tell an abandoned note, also one that returns runs later.
+  The first design inferred that from its own lock file.
+- **An append in doubt is found by parsing.** Each rank notes the size and digest of its text first, and its offset afterwards. A search for the text took `1` for the end of another rank's `11`.
+- **A new process replaces its rank's file of notes.** A frozen predecessor finds that at its next sync, and ends itself, so it cannot append a second time when it wakes. It still can if it froze between that sync and the append.
+- **The last observed value says that all is written.** Notes go only once that is safe. Otherwise a crash at the very end would take the clean folder for a new disk.
+- **Nothing is deleted.** The end of a file may be a person's, so it is set aside.
 - **A command is refused by name,** even `mkdir -p`, since nothing tells it from `cat part >> all`.
-- **Old notes shrink to their time.** They reach back two job saves. A resume from an older one is refused, and does not guess.
 
-It costs one sync for each file that a rank changes between two saves, and a second if it overwrites a small one.
+A batch costs two syncs of the notes, and one more if it has a step back.
+
+## What random programs found
+
+`tests/mpi/programs/shuffle.c` edits, renames and removes files of over 1 MiB and their folders. It ran through kills, crashes and both kinds of resume.
+
+- A rank that had read another's large file could not replay once that file had changed. Reads of any file that is newer than the notes are now kept whole, and not as a digest.
+- A step back moved a folder with notes of its own, and later steps looked in the old place. The work now begins again after such a step.
+- A file that the user copied to a new disk, without its notes, already had the batch that was under way. Such a batch is now in doubt.
+
+## What is left
+
+- A resume finds notes through the starting folder, through its save, or when the program looks into their folder. If none of the three leads there, files from after the save stay.
+- A host that has a folder as part of its own disk, while others mount only that folder, keeps its notes out of their sight. They refuse to go on with those files.
+- A file that several ranks write on an unshared disk is lost with that disk, and the job fails by name. Each rank could bring its own lines, but nothing stops one from appending before another has done so.
+- No test has met NFS, or a real power cut.

@@ -12,6 +12,7 @@ from local_cluster import PATIENCE_SECONDS, SANITIZER, program, run
 PROGRAMS = Path(__file__).parent / "mpi" / "programs"
 TWO_PODS = "--shape 2x3 --local 6 --spares 2 --save-every job=101"
 CALM = "--dead-after 10"
+ON_OWN_DISK = ["sh", "-c", 'mkdir -p "disk$PPID" && cd "disk$PPID" && exec "$@"', "sh"]
 
 needs_image = pytest.mark.skipif(bool(SANITIZER), reason="no sanitizer can run an image")
 
@@ -47,6 +48,25 @@ def inside(folder, script='exec "$@"'):
     """A prefix for `start_job`."""
     folder.mkdir(exist_ok=True)
     return ["env", "-C", str(folder), "bash", "-c", script, "bash"]
+
+
+def in_mount_namespace(script, path):
+    """A prefix for `start_job`. The script has the path as $0."""
+    prefix = ["unshare", "--mount", "sh", "-c", script + ' && exec "$@"', str(path)]
+    if run(*prefix, "true").status != 0:
+        pytest.skip("needs a mount namespace")
+    return prefix
+
+
+def after_new_boot(folder):
+    script = 'echo $$ > "$0" && mount --bind "$0" /proc/sys/kernel/random/boot_id'
+    return in_mount_namespace(script, folder / "boot")
+
+
+def with_trap(folder):
+    """A wrapper that gives workers dying.c."""
+    trap = build(folder, "gcc", "dying.c", "-shared", "-fPIC", "-D_GNU_SOURCE")
+    return ["sh", "-c", f'LD_PRELOAD="$LD_PRELOAD:{trap}" exec "$@"', "sh"]
 
 
 def run_mpich(folder, ranks, *command, stdin=""):

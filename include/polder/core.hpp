@@ -275,6 +275,7 @@ class Worker {
 
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;
+  [[noreturn]] virtual void refuse(std::string_view message) = 0;
 
   virtual RawView view(StepId step, ArrayId array, ViewMode mode,
                        std::span<const Box<3>> boxes) = 0;
@@ -314,7 +315,8 @@ class Worker {
   // For a library whose `look` opens no file.
   virtual Bytes observe_privately(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
-  virtual void show_progress(double now, double end, std::string_view unit, double start) = 0;
+  virtual void show_progress(double now, double end, std::string_view unit, double start,
+                             std::optional<double> work_done) = 0;
 
   // After view_keepsake(). If this superstep leaves its loop, `describe` is asked what that memory
   // held at this call. On the way back in, this returns those bytes, if they were kept.

@@ -15,5 +15,10 @@ void load_saved_pages(Worker& worker);
 
 // What the next `observe` will hand back. None if it will look afresh.
 std::optional<std::vector<std::byte>> next_observed(Worker& worker);
+// The last value that this worker has yet to be handed back.
+std::optional<std::vector<std::byte>> last_observed(Worker& worker);
+
+// Equal in runs that go the same way. Each run that observes afresh from its save on has a new one.
+std::uint64_t timeline(Worker& worker);
 
 }  // namespace polder::core

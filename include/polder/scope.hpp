@@ -168,15 +168,22 @@ class Scope {
 
   // Tells people how far the job has come, as in show_progress(time, duration, "s simulated"). The
   // status shows the furthest of any worker, and reckons the time left from it. It changes nothing
-  // else, and sends no message of its own.
-  void show_progress(double now, double end, std::string_view unit, double start = 0) const {
-    worker_->show_progress(now, end, unit, start);
+  // else, and sends no message of its own. If the pace is uneven, give `work_done` too: the share
+  // of all work that is done, from 0 to 1, by which the time left is then reckoned.
+  void show_progress(double now, double end, std::string_view unit, double start = 0,
+                     std::optional<double> work_done = {}) const {
+    worker_->show_progress(now, end, unit, start, work_done);
   }
 
   // Ends the whole job with this message. Throws std::runtime_error.
   [[noreturn]] void fail(std::string_view message) const {
     worker_->fail(message);
     std::terminate();  // compilers do not trust [[noreturn]] on a virtual function
+  }
+  // The same for a mistake in the job's input: the message names no rank and no superstep.
+  [[noreturn]] void refuse(std::string_view message) const {
+    worker_->refuse(message);
+    std::terminate();
   }
 
   // For bindings and libraries that learn an array's type only at run time.

@@ -135,8 +135,10 @@ void bind_control(py::class_<Worker>& type) {
     self.core().print(StepId{step}, line);
   });
   type.def_static("publish", [](const std::string& path) { core::publish(path.c_str()); });
-  type.def("show_progress", [](Worker& self, double now, double end, std::string_view unit,
-                               double start) { self.core().show_progress(now, end, unit, start); });
+  type.def("show_progress",
+           [](Worker& self, double now, double end, std::string_view unit, double start) {
+             self.core().show_progress(now, end, unit, start, {});
+           });
 }
 
 void bind_arrays(py::class_<Worker>& type) {

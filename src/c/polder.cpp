@@ -411,7 +411,7 @@ size_t polder_observe(polder_step step, size_t (*look)(void* out, size_t capacit
 void polder_publish(const char* path) noexcept { polder::core::publish(path); }
 
 void polder_show_progress(double now, double end, const char* unit, double start) noexcept {
-  worker().show_progress(now, end, unit != nullptr ? unit : "", start);
+  worker().show_progress(now, end, unit != nullptr ? unit : "", start, {});
 }
 
 void polder_printf(polder_step step, const char* format, ...) noexcept {

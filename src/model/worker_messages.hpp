@@ -54,9 +54,11 @@ struct ShownProgress {
   double now = 0;
   double end = 0;
   std::string unit;
-  POLDER_FIELDS(start, now, end, unit)
+  std::optional<double> work_done;  // as a share of the whole, if the pace is uneven
+  POLDER_FIELDS(start, now, end, unit, work_done)
 
   double fraction_done() const {
+    if (work_done) return std::clamp(*work_done, 0.0, 1.0);
     return end > start ? std::clamp((now - start) / (end - start), 0.0, 1.0) : 1;
   }
 };
@@ -188,7 +190,8 @@ struct Circumstances {
   std::uint64_t facts = 0;         // a digest of the program, its arguments and its settings
   bool may_have_accepted = false;  // changed code or inputs, since a save of an earlier run
   bool may_differ = false;         // from what the last run has shown, as in the Plan
-  POLDER_FIELDS(run, facts, may_have_accepted, may_differ)
+  std::uint64_t timeline = 0;      // see core::timeline
+  POLDER_FIELDS(run, facts, may_have_accepted, may_differ, timeline)
 };
 
 // Always the first message.

@@ -3,6 +3,7 @@
 
 #include "model/worker_messages.hpp"
 #include "protocol/fingerprint.hpp"
+#include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
@@ -14,11 +15,13 @@ inline to_worker::Circumstances circumstances_of(const Plan& plan, const Setting
                                                  ViewNumber view) {
   const auto accepted = plan.entries.find("inputs.accepted");
   const bool has_accepted = accepted != plan.entries.end() && !accepted->second.value.empty();
+  const auto timeline = plan.entries.find(kTimelineEntry);
   return {.run = plan.run,
           .facts = digest_of_facts(plan.fingerprint),
           .may_have_accepted = settings.accept_changed_program || settings.accept_changed_inputs ||
                                has_accepted || view > ViewNumber{},
-          .may_differ = plan.may_differ};
+          .may_differ = plan.may_differ,
+          .timeline = timeline != plan.entries.end() ? timeline->second.version : plan.run};
 }
 
 }  // namespace polder

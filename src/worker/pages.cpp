@@ -18,4 +18,12 @@ std::optional<std::vector<std::byte>> next_observed(Worker& worker) {
   return own.observer_.next(own.boundaries_.position());
 }
 
+std::optional<std::vector<std::byte>> last_observed(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).observer_.last();
+}
+
+std::uint64_t timeline(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).agent_.circumstances().timeline;
+}
+
 }  // namespace polder::core

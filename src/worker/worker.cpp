@@ -71,6 +71,12 @@ void Worker::fail(std::string_view message) {
   throw UsageError(failure_);
 }
 
+void Worker::refuse(std::string_view message) {
+  if (std::exchange(status_, Status::kFailed) != Status::kFailed)
+    agent_.send(from_worker::Fail{failure_ = message});
+  throw UsageError(failure_);
+}
+
 template <class Call>
 auto Worker::checked(Call call) {
   std::string mistake;
@@ -785,17 +791,18 @@ Bytes Worker::observe_privately(StepId step, const core::Observation& look, std:
   return known ? *known : bytes_in(returned_ = chars_in(guarded()));
 }
 
-void Worker::show_progress(double now, double end, std::string_view unit, double start) {
+void Worker::show_progress(double now, double end, std::string_view unit, double start,
+                           std::optional<double> work_done) {
   constexpr std::size_t kLongestUnit = 40;
   running([&] {
     const auto is_control = [](unsigned char letter) { return letter < ' '; };
-    if (!std::isfinite(start + now + end) || unit.size() > kLongestUnit ||
+    if (!std::isfinite(start + now + end + work_done.value_or(0)) || unit.size() > kLongestUnit ||
         std::ranges::any_of(unit, is_control)) {
       throw UsageError(fmt::format(
           "show_progress() needs finite numbers, and a unit of one line and at most {} bytes",
           kLongestUnit));
     }
-    agent_.show_progress({start, now, end, std::string(unit)});
+    agent_.show_progress({start, now, end, std::string(unit), work_done});
   });
 }
 

@@ -73,6 +73,7 @@ class Worker : public core::Worker {
   void fence_fields(core::StepId step) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;
+  [[noreturn]] void refuse(std::string_view message) final;
 
   core::RawView view(core::StepId step, core::ArrayId array, core::ViewMode mode,
                      std::span<const Box3> boxes) override;
@@ -112,7 +113,8 @@ class Worker : public core::Worker {
   Bytes observe_privately(core::StepId step, const core::Observation& look,
                           std::size_t size) override;
   void print(core::StepId step, std::string_view line) override;
-  void show_progress(double now, double end, std::string_view unit, double start) override;
+  void show_progress(double now, double end, std::string_view unit, double start,
+                     std::optional<double> work_done) override;
 
  private:
   friend void core::describe_next_element(core::Worker& worker, std::string description);
@@ -122,6 +124,8 @@ class Worker : public core::Worker {
   friend void core::keep_pages_in_saves(core::Worker&, std::function<std::vector<Bytes>()>);
   friend void core::load_saved_pages(core::Worker& worker);
   friend std::optional<std::vector<std::byte>> core::next_observed(core::Worker& worker);
+  friend std::optional<std::vector<std::byte>> core::last_observed(core::Worker& worker);
+  friend std::uint64_t core::timeline(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

@@ -9,6 +9,7 @@ import pytest
 from local_cluster import run, signal_processes
 from mpi_programs import (
     CALM,
+    ON_OWN_DISK,
     TWO_PODS,
     build,
     build_both,
@@ -76,8 +77,7 @@ def test_files_are_written_once(start_job, tmp_path, gate):
 
 def test_files_follow_a_rank_to_another_disk(start_job, tmp_path, gate):
     ours, theirs = build_both(tmp_path, "mpicc", "files.c")
-    on_own_disk = ["sh", "-c", 'mkdir -p "disk$PPID" && cd "disk$PPID" && exec "$@"', "sh"]
-    job = start_job(TWO_PODS, *on_own_disk, ours, 0, "own", prefix=inside(tmp_path / "ours"))
+    job = start_job(TWO_PODS, *ON_OWN_DISK, ours, 0, "own", prefix=inside(tmp_path / "ours"))
     crash_every_pod(job)
     wait_for_work(job)
     run_mpich(tmp_path / "theirs", 6, theirs, rounds_in(finish(job, gate)), "own")

@@ -8,8 +8,9 @@ import pytest
 from local_cluster import run, wait_until
 from mpi_programs import (
     CALM,
+    ON_OWN_DISK,
     TWO_PODS,
-    build,
+    after_new_boot,
     build_both,
     crash_every_pod,
     files_in,
@@ -19,11 +20,10 @@ from mpi_programs import (
     run_mpich,
     stop,
     wait_for_work,
+    with_trap,
 )
 
 pytestmark = needs_image
-
-NEW_BOOT = 'echo $$ > "$0" && mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
 
 
 class Ledger:
@@ -64,30 +64,25 @@ def gates(tmp_path, monkeypatch):
     monkeypatch.setenv("LAST_FILE", str(tmp_path / "last"))
 
 
-def test_a_resume_that_observes_afresh_takes_back_later_changes(start_job, tmp_path):
-    ledger = Ledger(start_job, tmp_path, "small")
+@pytest.mark.parametrize("how", ["small", "large"])
+def test_a_resume_that_observes_afresh_takes_back_later_changes(start_job, tmp_path, how):
+    ledger = Ledger(start_job, tmp_path, how)
     with (ledger.home / "of-all").open("a") as file:
         file.write("by hand\n")
     ledger.finish_as_mpich("--accept-changed-inputs")
     assert next(tmp_path.glob("taken/of-all.*")).read_text().endswith("by hand\n")
 
 
-@pytest.mark.parametrize("how", ["large", "command"])
-def test_what_cannot_be_taken_back_is_named(start_job, tmp_path, how):
-    ledger = Ledger(start_job, tmp_path, how)
+def test_what_cannot_be_taken_back_is_named(start_job, tmp_path):
+    ledger = Ledger(start_job, tmp_path, "command")
     home = ledger.home
     before = (home / "of-all").read_bytes()
     for flag in "--accept-changed-inputs", "":
         result = ledger.start(flag).finish()
         assert result.status == 1
         assert (home / "of-all").read_bytes() == before
-    if how == "large":
-        size = int(re.findall(r"the changes to log, which had (\d+) bytes", result.stderr)[0])
-        (home / "log").write_bytes((home / "done/log").read_bytes()[:size])
-        (home / "done/log").unlink()
-    else:
-        assert "the command `echo 2 >> by-command`" in result.stderr
-        (home / "by-command").unlink()
+    assert "the command `echo 2 >> by-command`" in result.stderr
+    (home / "by-command").unlink()
     Path(home, re.findall(r"create the file (\S+),", result.stderr)[0]).touch()
     ledger.finish_as_mpich()
 
@@ -95,9 +90,7 @@ def test_what_cannot_be_taken_back_is_named(start_job, tmp_path, how):
 @pytest.mark.parametrize("reboots", [False, True])
 def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path, reboots):
     ours, theirs = build_both(tmp_path, "mpicc", "restarts.c")
-    boot = ["unshare", "--mount", "sh", "-c", NEW_BOOT, str(tmp_path / "boot")] if reboots else []
-    if reboots and run(*boot, "true").status != 0:
-        pytest.skip("needs a mount namespace")
+    boot = after_new_boot(tmp_path) if reboots else []
     where = {"prefix": boot + inside(tmp_path / "ours"), "directory": tmp_path / "job"}
     job = start_job(TWO_PODS, ours, 0, **where)
     crash_every_pod(job)
@@ -109,11 +102,13 @@ def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path, reboot
     finish_restarts(job, tmp_path, theirs)
 
 
-def test_equal_lines_of_a_rank_that_dies_as_it_appends(start_job, tmp_path):
+@pytest.mark.parametrize("shares_start", [True, False])
+def test_equal_lines_of_a_rank_that_dies_as_it_appends(start_job, tmp_path, shares_start):
     ours, theirs = build_both(tmp_path, "mpicc", "restarts.c")
-    trap = build(tmp_path, "gcc", "dying.c", "-shared", "-fPIC", "-D_GNU_SOURCE")
-    with_trap = ["sh", "-c", f'LD_PRELOAD="$LD_PRELOAD:{trap}" exec "$@"', "sh"]
-    job = start_job(TWO_PODS, *with_trap, ours, 0, prefix=inside(tmp_path / "ours"))
+    command, prefix = [*with_trap(tmp_path), ours, 0], inside(tmp_path / "ours")
+    if not shares_start:
+        command, prefix = [*ON_OWN_DISK, *command, "../ours"], inside(tmp_path)
+    job = start_job(TWO_PODS, *command, prefix=prefix)
     for order in tmp_path / "die-before", tmp_path / "die-after":
         wait_for_work(job)
         order.touch()

@@ -45,6 +45,11 @@ TEST(Misuse, ProgressThatCannotBeShown) {
   expect_refusal("one line", [](Step& step, Things&) { step.show_progress(0, 1, "s\n"); });
 }
 
+TEST(Misuse, ARefusalNamesNoRank) {
+  EXPECT_EQ(Hub("2").run([](Job& job) { job.refuse("no rain\nin rain.csv"); }),
+            "no rain\nin rain.csv");
+}
+
 TEST(Misuse, IndexOutOfRange) {
   expect_refusal("index [4, 0] is out of range for array 'open', which holds [0:4, 0:4]",
                  [](Step& step, Things& t) {

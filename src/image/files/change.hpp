@@ -1,9 +1,7 @@
 // One change that the program in an image makes outside its memory.
 #pragma once
 
-#include <optional>
-
-#include "image/files/real_file.hpp"
+#include "image/files/note.hpp"
 
 namespace polder::image {
 
@@ -23,7 +21,7 @@ struct Change {
     kRename,      // to `text`
     kLink,        // to the file `text`
     kSymlink,     // to `text`
-    kCommand,     // `text`, in the folder `path`
+    kCommand,     // `text`, in the folder `path`. `number` is the notebook that notes it
   };
 
   Kind kind{};
@@ -39,14 +37,24 @@ struct Change {
   }
 };
 
-// What came of a change. By this a replay tells whether it sees a disk that has had the change.
-struct Outcome {
-  std::int64_t result = 0;   // of an append, where it landed
-  FileStatus after;          // of the file if its content changed, and otherwise of its folder
-  std::uint64_t folder = 0;  // see identity_of_folder
-  std::uint64_t view = 0;    // see identity_of_view
-  std::optional<std::uint64_t> home;  // see UndoLog::identity
-  POLDER_FIELDS(result, after, folder, view, home)
+// When a change was first made, and where it was noted.
+struct Stamp {
+  std::uint64_t run = 0;
+  Moment moment;
+  std::uint64_t notebook = 0;
+  int depth = 0;           // of the file below the notebook's folder
+  std::uint64_t name = 0;  // a digest of its real path from there
+  POLDER_FIELDS(run, moment, notebook, depth, name)
 };
+
+struct Outcome {
+  std::int64_t result = 0;  // of an append, where it landed
+  FileStatus after;         // of the file, if its content changed
+  Stamp stamp;
+  POLDER_FIELDS(result, after, stamp)
+};
+
+// What came of a batch.
+using Receipt = std::vector<Outcome>;
 
 }  // namespace polder::image

@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "image/files/doubt.hpp"
 #include "polder/error.hpp"
 
 namespace polder::image {
@@ -19,12 +20,6 @@ std::string folder_of(const Change& change) {
   return change.kind == kCommand ? change.path : image::folder_of(change.path);
 }
 
-Outcome outcome_now(const Change& change, long result, const UndoLog& undo) {
-  const std::string folder = folder_of(change);
-  return {result, status_of(change.is_of_content() ? change.path : folder),
-          identity_of_folder(folder), identity_of_view(), undo.identity()};
-}
-
 void sync_all(std::span<const Change> changes) {
   std::set<std::string> paths;
   for (const Change& change : changes) {
@@ -32,10 +27,7 @@ void sync_all(std::span<const Change> changes) {
     if (!change.is_of_content() || change.kind == kCreate) paths.insert(folder_of(change));
     if (change.kind == kRename) paths.insert(image::folder_of(change.text));
   }
-  for (const std::string& path : paths) {
-    if (const Descriptor file = open_unseen(path))
-      checked(::fsync(file.get()), "cannot write " + path);
-  }
+  for (const std::string& path : paths) sync_path(path);
 }
 
 long run_command(const Change& command) {
@@ -78,7 +70,6 @@ long ChangeMaker::change_content(const Change& change) {
 }
 
 long ChangeMaker::make_one(const Change& change) {
-  undo_.note_before(change);
   const char* const path = change.path.c_str();
   const char* const text = change.text.c_str();
   switch (change.kind) {
@@ -89,7 +80,6 @@ long ChangeMaker::make_one(const Change& change) {
     case kSetMode:
       return or_error(::chmod(path, change.number));
     case kRemove:
-      if (!written_.bring(change.path)) return 0;
       return or_error(::unlinkat(AT_FDCWD, path, change.number));
     case kRename:
       return or_error(::rename(path, text));
@@ -108,20 +98,12 @@ long ChangeMaker::make_one(const Change& change) {
   }
 }
 
-long ChangeMaker::make_in_doubt(const Change& change, const Doubt& doubt) {
-  if (change.kind == kCommand) refuse_command(change, "may have been cut short by a fault");
+long ChangeMaker::make_in_doubt(const Change& change, std::uint64_t start, const Batch& batch) {
   if (change.kind == kAppend) {
-    const FileStatus file = status_of(change.path);
-    const std::uint64_t size = std::max(file.size, change.number);
-    const std::string tail =
-        read_at(open_to_read(change.path), change.number, size - change.number);
-    const Landings of_others = doubt();
-    std::size_t found = change.text.starts_with(tail) ? 0 : tail.find(change.text);
-    while (found != std::string::npos && of_others.contains({file.inode, change.number + found}))
-      found = tail.find(change.text, found + change.text.size());
-    if (!tail.empty() && found != std::string::npos) {
-      make_one({kWrite, change.path, change.number + found, change.text});
-      return static_cast<long>(change.number + found);
+    const auto landing = find_landing(change, start, [&] { return batch.appends_beside(change); });
+    if (landing) {
+      make_one({kWrite, change.path, *landing, change.text});
+      return static_cast<long>(*landing);
     }
   }
   // The program has seen that it would not fail in these ways.
@@ -139,68 +121,111 @@ void ChangeMaker::note(const Change& change, const Outcome& outcome) {
     lost_.insert(change.text);
 }
 
-Receipt ChangeMaker::make(std::span<const Change> changes, const Doubt& doubt) {
-  Receipt receipt{run_};
-  for (const Change& change : changes) {
-    if (change.builds_on_content() && !written_.bring(change.path)) {
-      if (change.kind != kRename) WrittenFiles::refuse_lost(change.path);
-      lost_.insert(change.path);
-    }
-    const long result = doubt ? make_in_doubt(change, doubt) : make_one(change);
-    note(change, receipt.outcomes.emplace_back(outcome_now(change, result, undo_)));
-    if (change.kind == kAppend)
-      receipt.landings.emplace(receipt.outcomes.back().after.inode, result);
+// Has this disk get what the change builds on. False if the change cannot be made here.
+bool ChangeMaker::bring_for(const Change& change) {
+  if (change.empties()) {
+    lost_.erase(change.path);
+    written_.note_here(change.path);
   }
+  if (change.kind == kRemove) return written_.bring(change.path);
+  if (change.kind == kRename) written_.bring_to_rename(change.path, change.text);
+  if (!change.builds_on_content() || (!lost_.contains(change.path) && written_.bring(change.path)))
+    return true;
+  lost_.insert(change.path);
+  return false;
+}
+
+void ChangeMaker::end(Batch& batch, std::span<const Change> made, const Receipt& receipt) {
   open_file_ = {};
-  sync_all(changes);
+  sync_all(made);
+  batch.end(receipt);
+}
+
+Receipt ChangeMaker::make(std::span<const Change> changes, bool is_replaying) {
+  Batch batch(books_, undo_, changes);
+  batch.require_no_later_batch(is_replaying);
+  Receipt receipt(changes.size());
+  std::vector<Change> due;
+  std::vector<Outcome*> outcomes;
+  std::map<std::string, std::uint64_t> starts;  // no append to a file lands before this
+  for (std::size_t number = 0; number < changes.size(); ++number) {
+    const Change& change = changes[number];
+    Outcome& outcome = receipt[number] = {.stamp = batch.stamp_of(change)};
+    if (const Receipt* const earlier = batch.earlier_receipt(change)) {
+      outcome = earlier->at(number);
+    } else if (change.kind == kCommand && is_replaying &&
+               (batch.was_begun(change) || change.number != outcome.stamp.notebook)) {
+      refuse_command(change, "may have been cut short by a fault");
+    } else if (bring_for(change)) {
+      due.push_back(change);
+      outcomes.push_back(&outcome);
+    } else if (change.kind != kRemove) {
+      written_.refuse_lost(change.path);
+    }
+  }
+  if (is_replaying) batch.doubt_given_files();
+  batch.begin(due);
+  for (std::size_t number = 0; number < due.size(); ++number) {
+    const Change& change = due[number];
+    Outcome& outcome = *outcomes[number];
+    if (change.kind == kResize) starts.erase(change.path);
+    const bool appends = change.kind == kAppend;
+    const auto start = appends ? starts.try_emplace(change.path, change.number).first->second : 0;
+    outcome.result =
+        batch.was_begun(change) ? make_in_doubt(change, start, batch) : make_one(change);
+    if (change.is_of_content()) outcome.after = status_of(change.path);
+    if (appends) batch.note_landing(change, outcome.result);
+  }
+  end(batch, due, receipt);
+  for (std::size_t number = 0; number < changes.size(); ++number)
+    note(changes[number], receipt[number]);
   require_none_lost();
   return receipt;
 }
 
-// A power cut may keep a file's time stamp and lose its bytes, so content counts only within a run
-// or a boot. Names are changed at one stroke with their folder's time stamp.
-bool ChangeMaker::is_on_this_disk(const Change& change, const Outcome& first,
-                                  std::uint64_t run) const {
-  if (remade_.contains(change.path)) return false;
-  if (written_.sees_disk_of(change.path, first)) return true;
-  const Outcome now = outcome_now(change, 0, undo_);
-  const bool is_same_run = run == run_;
-  const bool is_same_folder = now.folder == first.folder;
-  if (is_same_run && is_same_folder) return true;
-  return now.after.follows(first.after) &&
-         (is_same_run || is_same_folder || !change.is_of_content());
-}
-
-void ChangeMaker::make_again(Change change, const Outcome& first) {
-  if (change.kind == kCommand) refuse_command(change, "has run on a disk that this host lacks");
-  if (change.empties()) lost_.erase(change.path);
-  if (change.builds_on_content() && (lost_.contains(change.path) || !written_.bring(change.path))) {
-    lost_.insert(change.path);
-    return;
+void ChangeMaker::make_again(std::span<const Change> changes, const Receipt& receipt) {
+  Batch batch(books_, undo_, changes);
+  std::vector<Change> due;
+  std::ranges::copy_if(changes, std::back_inserter(due),
+                       std::bind_front(&ChangeMaker::bring_for, this));
+  batch.begin(due);
+  for (const Change& change : due) make_one(change);
+  for (const Change& change : changes) {
+    const Place& place = batch.place_of(change.path);
+    place.book->set_has(place.path, books_.author().now(), !lost_.contains(change.path));
   }
-  remade_.insert(change.kind == kRename ? change.text : change.path);
-  if (change.kind == kAppend) {
-    change.kind = kWrite;
-    change.number = first.result;
-  }
-  make_one(change);
+  end(batch, due, receipt);
 }
 
 void ChangeMaker::replay(std::span<const Change> changes, const Receipt& receipt) {
-  if (receipt.outcomes.size() != changes.size())
+  if (receipt.size() != changes.size())
     throw UsageError("the program is not deterministic: a replay writes its files otherwise");
+  std::vector<Change> missing;
+  std::map<std::string, bool> is_here;  // by path
   for (std::size_t number = 0; number < changes.size(); ++number) {
-    const Outcome& first = receipt.outcomes[number];
-    if (first.result >= 0 && !is_on_this_disk(changes[number], first, receipt.run))
-      make_again(changes[number], first);
-    note(changes[number], first);
+    const Change& change = changes[number];
+    const Outcome& first = receipt[number];
+    if (first.result < 0) continue;
+    const auto [known, is_first] = is_here.try_emplace(change.path);
+    if (is_first) known->second = books_.has_had(books_.real_path_of(change), first.stamp);
+    if (known->second) continue;
+    if (change.kind == kCommand) refuse_command(change, "has run on a disk that this host lacks");
+    Change& again = missing.emplace_back(change);
+    if (change.kind != kAppend) continue;
+    // The file has lines from others, which this rank cannot bring.
+    if (is_first && !written_.has(change.path) && status_of(change.path).size < change.number)
+      lost_.insert(change.path);
+    again.kind = kWrite;
+    again.number = first.result;
   }
-  open_file_ = {};
+  if (!missing.empty()) make_again(missing, receipt);
+  for (std::size_t number = 0; number < changes.size(); ++number)
+    note(changes[number], receipt[number]);
 }
 
 void ChangeMaker::require_none_lost() {
   for (const std::string& path : std::exchange(lost_, {})) {
-    if (!status_of(path).exists() || !written_.bring(path)) WrittenFiles::refuse_lost(path);
+    if (!status_of(path).exists() || !written_.bring(path)) written_.refuse_lost(path);
   }
 }
 

@@ -17,7 +17,7 @@ bool continues(const Change& last, const Change& next) {
 
 // Equal for all paths of one file, and seldom for others.
 std::uint64_t key_of(const std::string& path, const FileStatus& status) {
-  return status.exists() ? status.inode : digest_of(bytes_in(path.substr(path.rfind('/') + 1)))[0];
+  return status.exists() ? status.inode : short_digest(path.substr(path.rfind('/') + 1));
 }
 
 }  // namespace
@@ -45,9 +45,13 @@ void FileSystem::require_none_held() const {
 }
 
 long FileSystem::read(const std::string& path, std::uint64_t offset, std::span<char> room,
-                      const std::function<long(std::span<char>)>& read_disk) const {
+                      const std::function<long(std::span<char>)>& read_disk) {
   const auto status = held_status_.find(path);
-  if (status == held_status_.end()) return read_disk(room);
+  if (status == held_status_.end()) {
+    if (holds_changes() && !apart_.contains(path)) this->status(path);
+    apart_.insert(path);
+    return read_disk(room);
+  }
   if (held_.size() > kMostChangesToSearch) throw NeedsBoundary{};
   const auto room_from = [&](std::uint64_t place) {
     return room.subspan(std::clamp(place, offset, offset + room.size()) - offset);
@@ -76,6 +80,7 @@ void FileSystem::hold(Change change) {
   if (!held_status_.contains(change.path)) {
     written_.note_size(change.path, file.size);
     held_keys_.insert(key_of(change.path, file));
+    apart_.clear();
   }
   if (!file.exists()) file = {.mode = S_IFREG | S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH};
   if (change.kind == kAppend) change.number = file.size;
@@ -97,7 +102,20 @@ long FileSystem::await(const Change& change) {
   const bool makes_name = change.kind == kCreateNew || change.kind == kMakeFolder ||
                           change.kind == kLink || change.kind == kSymlink;
   if (before.exists() == makes_name) return makes_name ? -EEXIST : -before.error;
+  // What must fail needs no notes, for which there may be no room either.
+  const bool changes_folder = change.kind != kCommand && change.kind != kSetMode;
+  if (const long allowed = changes_folder ? access(folder_of(change.path), W_OK) : 0; allowed < 0)
+    return allowed;
+  if (const long allowed = change.kind == kRename ? access(folder_of(change.text), W_OK) : 0;
+      allowed < 0)
+    return allowed;
   held_.push_back(change);
+  if (change.kind == kCommand) {
+    held_.back().number = log_.get(ObservedLog::Topic::kHost, [&] {
+      const std::shared_ptr<Notebook> home = books_.open_home();
+      return home ? home->identity() : 0;
+    });
+  }
   throw NeedsBoundary{};
 }
 
@@ -105,35 +123,14 @@ void FileSystem::note_closed(const std::string& path) {
   holds_changes() ? closed_.push_back(path) : written_.note_closed(path);
 }
 
-void FileSystem::end_batch() {
-  const auto needs_mark = [](const Change& one) {
-    return one.kind == kAppend || one.kind == kCommand;
-  };
-  mark_.reset();
-  if (std::ranges::any_of(held_, needs_mark)) mark_.emplace(log_, undo_);
-}
-
-Receipt FileSystem::make(std::span<const Change> changes, bool is_replaying) {
-  Doubt doubt;
-  if (is_replaying && (!mark_ || mark_->may_have_begun()))
-    doubt = [this] { return mark_ ? mark_->landings_of_others() : Landings(); };
-  if (!mark_) return maker_.make(changes, doubt);
-  const Descriptor turn = doubt ? undo_.lock() : Descriptor();  // lest two ranks claim one append
-  const Descriptor at_work = mark_->note_beginning();
-  Receipt receipt = maker_.make(changes, doubt);
-  mark_->note_end(receipt);
-  return receipt;
-}
-
 Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
   const std::vector<Change> changes = std::exchange(held_, {});
   held_status_.clear();
   held_keys_.clear();
   held_bytes_ = 0;
-  if (!earlier && is_replaying && mark_) earlier = mark_->receipt();
   if (earlier) maker_.replay(changes, *earlier);
-  Receipt receipt = earlier ? *earlier : make(changes, is_replaying);
-  if (!changes.back().is_of_content()) awaited_result_ = receipt.outcomes.back().result;
+  Receipt receipt = earlier ? *earlier : maker_.make(changes, is_replaying);
+  if (!changes.back().is_of_content()) awaited_result_ = receipt.back().result;
   for (const std::string& path : std::exchange(closed_, {})) written_.note_closed(path);
   return receipt;
 }

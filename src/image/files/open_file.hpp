@@ -1,4 +1,4 @@
-// What a descriptor of the program in an image stands for. A save holds all of it but `real`.
+// What a descriptor of the program in an image stands for. A save holds all but the last two.
 #pragma once
 
 #include <fcntl.h>
@@ -36,7 +36,8 @@ struct OpenFile {
   std::uint64_t size_at_opening = 0;
   ImageBuffer content;  // of a folder, its entries as getdents64 gives them
   std::optional<Beginning> beginning;
-  Descriptor real;  // for reading, and opened when it is first needed
+  Descriptor real;                // for reading, and opened when it is first needed
+  std::optional<bool> is_of_job;  // as this process has found out
   POLDER_FIELDS(kind, path, flags, position, size_at_opening, content, beginning)
 
   bool reads() const { return (flags & O_ACCMODE) != O_WRONLY; }

@@ -38,24 +38,32 @@ const Descriptor& real(OpenFile& file) {
   return file.real;
 }
 
+struct Reading {
+  std::int64_t size = 0;
+  std::string bytes;
+  std::optional<std::uint64_t> digest;  // in place of those
+  POLDER_FIELDS(size, bytes, digest)
+
+  bool operator==(const Reading&) const = default;
+};
+
 long read_disk(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
                std::span<char> room) {
-  const bool keeps_bytes =
-      (file.size_at_opening <= kMostBytesOfSmallFile || disk.has_written(file.path)) &&
-      log.spend(room.size(), kMostKeptBytesInSuperstep);
-  const auto read = [&] {
+  const auto read = [&](bool keeps_bytes) {
     const long size = read_into(real(file), offset, room);
     const std::string_view bytes(room.data(), std::max(size, 0L));
-    if (keeps_bytes) return std::pair(size, std::string(bytes));
-    return std::pair(size, std::string(chars_in(core::bytes_of(digest_of(bytes_in(bytes))[0]))));
+    return keeps_bytes ? Reading{size, std::string(bytes)} : Reading{size, {}, short_digest(bytes)};
   };
-  const auto first = disk.look_at_disk(file.path, read, kContent);
-  if (keeps_bytes) {
-    first.second.copy(room.data(), room.size());
-  } else if (log.is_replaying() && read() != first) {
-    refuse_changed(file.path);
-  }
-  return first.first;
+  const auto read_first = [&] {
+    if (!file.is_of_job) file.is_of_job = disk.may_have_written(file.path);
+    const bool may_change = file.size_at_opening <= kMostBytesOfSmallFile || file.writes() ||
+                            *file.is_of_job || disk.has_written(file.path);
+    return read(may_change && log.spend(room.size(), kMostKeptBytesInSuperstep));
+  };
+  const Reading first = disk.look_at_disk(file.path, read_first, kContent);
+  first.bytes.copy(room.data(), room.size());
+  if (first.digest && log.is_replaying() && read(false) != first) refuse_changed(file.path);
+  return first.size;
 }
 
 }  // namespace
@@ -95,6 +103,6 @@ void note_beginning(OpenFile& file) {
     file.beginning = {file.size_at_opening, digest_of_beginning(file.real, file.size_at_opening)};
 }
 
-std::uint64_t number_of_path(const std::string& path) { return digest_of(bytes_in(path))[0] >> 1; }
+std::uint64_t number_of_path(const std::string& path) { return short_digest(path) >> 1; }
 
 }  // namespace polder::image

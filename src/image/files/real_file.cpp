@@ -1,19 +1,21 @@
 #include "image/files/real_file.hpp"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <sys/syscall.h>
+
+#include <filesystem>
+#include <optional>
 
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
 
 namespace polder::image {
 
-bool FileStatus::follows(const FileStatus& earlier) const {
-  if (!exists() || !earlier.exists()) return false;
-  return inode == earlier.inode ? changed_ns >= earlier.changed_ns
-                                : changed_ns == earlier.changed_ns && size == earlier.size;
-}
+namespace {
+
+constexpr int kMostLinks = 40;
+
+}  // namespace
 
 FileStatus status_of(const std::string& path, bool follows_links) {
   struct stat status {};
@@ -28,32 +30,68 @@ std::string folder_of(const std::string& path) {
   return slash == std::string::npos ? "." : path.substr(0, std::max<std::size_t>(slash, 1));
 }
 
-std::uint64_t identity_of_folder(const std::string& folder) {
-  static const std::string boot = read_at(open_to_read("/proc/sys/kernel/random/boot_id"), 0, 64);
-  struct stat status {};
-  ::stat(folder.c_str(), &status);
-  return digest_of(bytes_in(fmt::format("{} {} {}", boot, status.st_dev, status.st_ino)))[0];
+FileStatus fresh_status_of(const std::string& path) {
+  open_unseen(path);
+  return status_of(path);
 }
 
-std::uint64_t identity_of_view() {
-  static const std::uint64_t view =
-      identity_of_folder(".") ^ identity_of_folder("/proc/self/ns/mnt");
-  return view;
+bool is_within(const std::string& path, const std::string& folder) {
+  return path == folder || path.starts_with(folder + '/');
 }
 
-bool is_on_home_device(std::string path) {
-  struct stat home {};
-  struct stat found {};
-  while (::stat(path.c_str(), &found) < 0 && path != folder_of(path)) path = folder_of(path);
-  return ::stat(".", &home) == 0 && found.st_dev == home.st_dev;
+std::string real_path(const std::string& path, bool follows_last_link) {
+  namespace fs = std::filesystem;
+  fs::path whole = fs::absolute(path);
+  for (int links = 0; links < kMostLinks; ++links) {
+    std::error_code error;
+    const fs::path folder = fs::weakly_canonical(whole.parent_path(), error);
+    whole = (error ? whole : folder / whole.filename()).lexically_normal();
+    if (!whole.has_filename()) whole = whole.parent_path();
+    const fs::path target = follows_last_link ? fs::read_symlink(whole, error) : fs::path();
+    if (target.empty()) break;
+    whole = whole.parent_path() / target;
+  }
+  return whole;
 }
+
+std::vector<std::string> folders_on_mount(const std::string& path) {
+  std::vector<std::string> folders;
+  std::optional<std::array<std::uint64_t, 3>> mount;
+  for (std::string folder = path; folder != "/";) {
+    folder = folder_of(folder);
+    struct statx status {};
+    if (::syscall(SYS_statx, AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID, &status) == 0) {
+      const std::array<std::uint64_t, 3> own{status.stx_mnt_id, status.stx_dev_major,
+                                             status.stx_dev_minor};
+      if (std::exchange(mount, own).value_or(own) != own) break;
+    }
+    folders.push_back(folder);
+  }
+  return folders;
+}
+
+std::uint64_t short_digest(std::string_view bytes) { return digest_of(bytes_in(bytes))[0]; }
 
 Descriptor open_to_read(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
-Descriptor open_unseen(const std::string& path) {
-  return Descriptor(static_cast<int>(::syscall(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC)));
+Descriptor open_unseen(const std::string& path, int flags) {
+  return Descriptor(static_cast<int>(::syscall(SYS_open, path.c_str(), flags | O_CLOEXEC, 0600)));
+}
+
+long link_unseen(const std::string& path, const std::string& link) {
+  return ::syscall(SYS_link, path.c_str(), link.c_str());
+}
+
+Descriptor create_unseen(const std::string& path, int flags) {
+  const std::string failure = "cannot write " + path;
+  return Descriptor(checked(open_unseen(path, O_RDWR | O_CREAT | flags).release(), failure));
+}
+
+void sync_path(const std::string& path) {
+  if (const Descriptor file = open_unseen(path))
+    checked(::fsync(file.get()), "cannot write " + path);
 }
 
 long read_into(const Descriptor& file, std::uint64_t offset, std::span<char> room) {
@@ -82,6 +120,16 @@ long write_at(const Descriptor& file, std::uint64_t offset, std::string_view byt
     done += more;
   }
   return 0;
+}
+
+long copy_range(const Descriptor& from, std::uint64_t start, const Descriptor& to,
+                std::uint64_t offset, std::uint64_t size) {
+  auto in = static_cast<off_t>(start);
+  auto out = static_cast<off_t>(offset);
+  long more = 1;
+  for (; size > 0 && more > 0; size -= more)
+    more = ::copy_file_range(from.get(), &in, to.get(), &out, size, 0);
+  return more < 0 ? -errno : 0;
 }
 
 }  // namespace polder::image

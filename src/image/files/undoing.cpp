@@ -2,91 +2,193 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/sendfile.h>
 
 #include <algorithm>
-#include <tuple>
+#include <set>
 
 #include "os/files/files.hpp"
+#include "polder/error.hpp"
 
 namespace polder::image {
 namespace {
 
-using enum UndoNote::Kind;
+namespace fs = std::filesystem;
+using enum Note::Kind;
 
-// Ranks that change a file in one superstep may each see what the others have done. The first of
-// them saw the least size before it extended the file, or the most before it emptied it.
-auto order_of(const UndoNote& note) {
-  return std::tuple(note.moment, note.kind, note.kind == kSize ? note.size : ~note.size);
+constexpr std::size_t kMostNamed = 10;
+// Of a larger file, only the bytes that change are set aside.
+constexpr std::uint64_t kMostBytesSetAsideWhole = std::uint64_t{64} << 20;
+
+struct Step {
+  Note note;
+  const Notebook* book = nullptr;
+  std::string file;  // that has the note
+};
+
+std::string name_aside(const Notebook& book, const fs::path& path, std::uint64_t offset = 0) {
+  create_directories_durably(book.aside());
+  return fmt::format("{}/{:.200}.{}{:06x}", book.aside(), path.filename().string(),
+                     offset > 0 ? fmt::format("from-{}.", offset) : "", draw_identity() >> 32);
 }
 
-void refine(UndoNote& first, const UndoNote& later) {
-  if (first.kind != kSize || later.kind == kSize) return;
-  first.kind = later.kind == kContent && later.size >= first.size ? kContent : kUnknown;
-  first.content = later.content.substr(0, first.size);
+void move_durably(const std::string& from, const std::string& to) {
+  create_directories_durably(folder_of(to));
+  rename_durably(from, to);
+  sync_path(folder_of(from));
 }
 
-void sync_folder(const std::string& folder) { checked(::fsync(open_unseen(folder).get()), folder); }
-
-void set_aside(const std::string& path, off_t offset, const std::string& aside) {
-  create_directories_durably(aside);
-  std::string name = fmt::format("{}/{:.200}.XXXXXX", aside, path.substr(path.rfind('/') + 1));
-  const Descriptor from = open_unseen(path);
-  const Descriptor to(checked(::mkstemp(name.data()), name));
-  while (checked(::sendfile(to.get(), from.get(), &offset, 1 << 30), "cannot copy " + path) > 0) {
+// The change that a step undoes may have failed or never come, and a fault may have cut the step
+// itself short. So each looks at what is there.
+class Undoer {
+ public:
+  void take(const Note& note, const Notebook& book) {
+    const FileStatus now = status_of(note.path, false);
+    switch (note.kind) {
+      case kAbsent:
+        return take_away(note.path, book);
+      case kSize:
+      case kBytes:
+        return put_back_content(note, book);
+      case kName:
+        return put_back_name(note, book);
+      case kFolder:
+        create_directories_durably(note.path);
+        [[fallthrough]];
+      case kMode:
+        ::chmod(note.path.c_str(), note.number & ALLPERMS);
+        return;
+      case kMoved:
+        if (!now.exists() && status_of(note.text, false).exists())
+          move_durably(note.text, note.path);
+        return;
+      default:
+        return;
+    }
   }
-  checked(::fdatasync(to.get()), name);
-  sync_folder(aside);
+
+ private:
+  static void take_away(const std::string& path, const Notebook& book) {
+    const FileStatus now = status_of(path, false);
+    if (!now.exists()) return;
+    if (!S_ISDIR(now.mode) || !fs::is_empty(path))
+      return move_durably(path, name_aside(book, path));
+    fs::remove(path);
+    sync_path(folder_of(path));
+  }
+
+  static void put_back_name(const Note& note, const Notebook& book) {
+    const FileStatus kept = status_of(book.file(note.kept), false);
+    if (note.kept.empty() || !kept.exists() || kept.inode == status_of(note.path, false).inode)
+      return;
+    take_away(note.path, book);
+    move_durably(book.file(note.kept), note.path);
+  }
+
+  void put_back_content(const Note& note, const Notebook& book) {
+    const FileStatus now = status_of(note.path);
+    if (!now.exists() || (note.kind == kSize && now.size <= note.size)) return;
+    if (now.size <= kMostBytesSetAsideWhole) {
+      if (whole_.emplace(note.path, now.inode).second) set_aside(book, note.path, 0, now.size);
+    } else if (note.kind == kSize) {
+      set_aside(book, note.path, note.size, now.size - note.size);
+    } else {
+      set_aside(book, note.path, note.offset, note.size);
+    }
+    const std::string failure = "cannot put back " + note.path;
+    const Descriptor file(checked(::open(note.path.c_str(), O_WRONLY | O_CLOEXEC), failure));
+    checked(note.kind == kSize ? ::ftruncate(file.get(), note.size)
+                               : copy_range(open_unseen(book.file(note.kept)), note.number, file,
+                                            note.offset, note.size),
+            failure);
+    checked(::fdatasync(file.get()), failure);
+  }
+
+  std::set<std::pair<std::string, std::uint64_t>> whole_;  // files that are set aside so
+};
+
+std::string consent_in(const Notebook& book) { return book.file("accept"); }
+
+void require_possible(const std::vector<Step>& steps) {
+  std::set<std::string> lacking;
+  const Notebook* book = nullptr;
+  for (const auto& [note, of_book, file] : steps) {
+    if (note.kind != kCommand && !note.is_forgotten) continue;
+    book = of_book;
+    if (status_of(consent_in(*book)).exists()) return;
+    lacking.insert(note.kind == kCommand ? fmt::format("what the command `{}` did", note.text)
+                                         : "the changes to " + note.path);
+  }
+  if (book == nullptr) return;
+  std::string named;
+  std::size_t count = 0;
+  for (const std::string& one : lacking) {
+    if (++count <= kMostNamed) named += (count > 1 ? "; " : "") + one;
+  }
+  if (count > kMostNamed) named += fmt::format("; and {} more", count - kMostNamed);
+  throw UsageError(fmt::format(
+      "this resume does again all that came after its save, but cannot take back {}. Undo that by "
+      "hand if it must not happen twice, create the file {}, and resume",
+      named, consent_in(*book)));
 }
 
-bool take_away(const std::string& path, const std::string& aside) {
-  const FileStatus now = status_of(path, false);
-  if (!now.exists()) return false;
-  if (S_ISDIR(now.mode) && !std::filesystem::is_empty(path)) return false;
-  if (S_ISREG(now.mode)) set_aside(path, 0, aside);
-  checked(std::remove(path.c_str()), "cannot remove " + path);
-  sync_folder(folder_of(path));
-  return true;
-}
-
-bool differs(const UndoNote& state, const FileStatus& now) {
-  if (state.kind == kSize) return now.size > state.size;
-  return state.kind == kContent && (!now.exists() || now.size != state.size ||
-                                    read_at(open_unseen(state.path), 0, now.size) != state.content);
+void strike_out_from(const std::string& path, std::uint64_t place) {
+  const Descriptor file = open_unseen(path, O_WRONLY);
+  if (place >= status_of(path).size) return;
+  checked(::ftruncate(file.get(), place), "cannot write " + path);
+  checked(::fdatasync(file.get()), "cannot write " + path);
 }
 
 }  // namespace
 
-std::vector<UndoNote> first_states(std::vector<UndoNote> notes) {
-  std::ranges::stable_sort(notes, [](const UndoNote& a, const UndoNote& b) {
-    return a.path != b.path ? a.path > b.path : order_of(a) < order_of(b);
-  });
-  std::vector<UndoNote> states;
-  for (UndoNote& note : notes) {
-    if (!states.empty() && states.back().path == note.path) {
-      refine(states.back(), note);
-    } else {
-      states.push_back(std::move(note));
-    }
-  }
-  return states;
+void set_aside(const Notebook& book, const std::string& path, std::uint64_t offset,
+               std::uint64_t size) {
+  if (offset >= status_of(path).size) return;
+  const std::string name = name_aside(book, path, offset);
+  checked(copy_range(open_unseen(path), offset, create_unseen(name), 0, size),
+          "cannot write " + name);
+  sync_path(name);
+  sync_path(book.aside());
 }
 
-bool put_back(const UndoNote& state, const std::string& aside) {
-  const std::string& path = state.path;
-  if (state.kind == kAbsent) return take_away(path, aside);
-  const FileStatus now = status_of(path);
-  if (!differs(state, now)) return false;
-  if (now.exists()) set_aside(path, state.kind == kSize ? state.size : 0, aside);
-  create_directories_durably(folder_of(path));
-  const std::string failure = "cannot put back " + path;
-  const Descriptor file(checked(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, state.mode & ACCESSPERMS), failure));
-  checked(write_at(file, 0, state.content), failure);
-  checked(::ftruncate(file.get(), state.size), failure);
-  checked(::fdatasync(file.get()), failure);
-  sync_folder(folder_of(path));
-  return true;
+void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_abandoned) {
+  const NotebookLocks locks(books);
+  const auto is_in_place = [](const auto& book) { return book.second->is_in_place(); };
+  if (!std::ranges::all_of(books, is_in_place)) return;
+  std::erase_if(books, [](const auto& book) { return book.second->is_settled(); });
+  std::vector<Step> steps;
+  std::map<std::string, std::uint64_t> first_places;  // by file
+  for (const auto& [identity, book] : books) {
+    for (const std::string& file : book->files_of_ranks()) {
+      for (Note& note : book->read(open_unseen(file))) {
+        if (!is_abandoned(note)) continue;
+        first_places.emplace(file, note.place_in_file);
+        if (note.is_step_back()) steps.push_back({std::move(note), book.get(), file});
+      }
+    }
+  }
+  if (!first_places.empty()) locks.require();
+  require_possible(steps);
+  std::ranges::sort(steps, std::greater(), [](const Step& step) {
+    return std::pair(step.note.turn, step.note.place_in_file);
+  });
+  Undoer undoer;
+  for (const auto& [note, book, file] : steps) {
+    if (!note.is_forgotten) undoer.take(note, *book);
+    strike_out_from(file, note.place_in_file);
+    if (!S_ISDIR(status_of(note.path, false).mode) && note.kind != kAbsent) continue;
+    if (note.kind == kName || !std::ranges::all_of(books, is_in_place)) return;
+  }
+  for (const auto& [file, place] : first_places) strike_out_from(file, place);
+  for (const auto& [note, book, file] : steps) {
+    if (!note.kept.empty()) fs::remove_all(book->file(note.kept));
+  }
+  for (const auto& [identity, book] : books) {
+    fs::remove(consent_in(*book));
+    book->mark_as_settled();
+    if (!status_of(book->aside()).exists()) continue;
+    fmt::print(stderr, "the program's files went back to the save. What they lost is in {}\n",
+               book->aside());
+  }
 }
 
 }  // namespace polder::image

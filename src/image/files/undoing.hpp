@@ -1,15 +1,17 @@
-// Puts files back as they were before the first of some notes.
+// Takes back what a timeline did after the save from which the job has gone another way.
 #pragma once
 
-#include "image/files/undo_note.hpp"
+#include "image/files/notebook.hpp"
 
 namespace polder::image {
 
-// For each path, the one note that tells how it was at first. A folder comes after its files.
-std::vector<UndoNote> first_states(std::vector<UndoNote> notes);
+// Takes the steps back of all ranks, the last first, and strikes each out. Other ranks wait for it.
+// It returns early, with the notebooks unsettled, if one has been moved with its folder.
+// Throws UsageError, before any change, if one cannot be taken.
+void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_abandoned);
 
-// All that this takes away is first copied into the folder `aside`, since it need not be the job's.
-// False if the file stays as it is.
-bool put_back(const UndoNote& state, const std::string& aside);
+// Copies bytes of a file that is about to lose them, since they need not be the job's.
+void set_aside(const Notebook& book, const std::string& path, std::uint64_t offset,
+               std::uint64_t size);
 
 }  // namespace polder::image

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 
+#include "image/files/undoing.hpp"
 #include "polder/error.hpp"
 
 namespace polder::image {
@@ -19,25 +21,45 @@ constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
 
+// As when ranks that each had a disk of their own come to share one.
+bool is_made_by_another_rank(const Place& place) {
+  if (!place.book || !status_of(place.path).exists()) return false;
+  bool is_made = false;
+  for (const Note& note : place.book->of_others()) {
+    if (note.kind == Note::Kind::kMoved ? note.text != place.path : note.path != place.path)
+      continue;
+    if (note.kind == Note::Kind::kGiven) return false;
+    is_made |= note.is_step_back();
+  }
+  return is_made;
+}
+
 }  // namespace
 
 std::string renamed(const std::string& path, const std::string& from, const std::string& to) {
-  return path == from || path.starts_with(from + '/') ? to + path.substr(from.size()) : path;
+  return is_within(path, from) ? to + path.substr(from.size()) : path;
 }
 
 void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   if (outcome.result < 0 || change.kind == kCommand) return;
-  last_ = outcome;
-  folders_.insert(change.kind == kMakeFolder ? change.path : folder_of(change.path));
+  folders_[change.kind == kMakeFolder ? change.path : folder_of(change.path)] = outcome.stamp;
   if (change.is_of_content()) note_content(files_[change.path], change, outcome);
   if (change.kind == kRemove) forget(change.path);
-  if (change.kind == kRename && change.path != change.text) rename(change.path, change.text);
+  if (change.kind == kRename && change.path != change.text)
+    rename(change.path, change.text, outcome.stamp);
 }
 
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
   file.last = outcome;
   file.is_open = true;
   if (outcome.after.size == 0 && !file.copy) file.copy.emplace();
+  // No copy has what was written under another name, as through a link.
+  const std::string other =
+      std::exchange(names_[outcome.stamp.notebook ^ outcome.stamp.name], change.path);
+  if (const auto alias = files_.find(other); alias != files_.end() && other != change.path) {
+    drop_copy(alias->second);
+    if (outcome.after.size > 0) drop_copy(file);
+  }
   if (change.kind == kAppend) note_size(change.path, outcome.result);
   if (!file.copy || change.kind == kCreate || change.kind == kSync) return;
   const std::uint64_t offset = change.kind == kAppend ? outcome.result : change.number;
@@ -80,69 +102,121 @@ void WrittenFiles::forget(const std::string& path) {
   if (auto entry = files_.extract(path)) drop_copy(entry.mapped());
 }
 
-void WrittenFiles::rename(const std::string& from, const std::string& to) {
+void WrittenFiles::rename(const std::string& from, const std::string& to, const Stamp& stamp) {
   forget(to);
   std::map<std::string, File> moved;
   for (auto next = files_.lower_bound(from); next != files_.end() && next->first.starts_with(from);
        next = files_.erase(next)) {
+    if (is_within(next->first, from)) next->second.last.stamp = stamp;
     moved[renamed(next->first, from, to)] = next->second;
   }
   files_.merge(moved);
-  for (const std::string& folder : std::exchange(folders_, {}))
-    folders_.insert(renamed(folder, from, to));
-}
-
-// A change is synced before it has a receipt, so neither a power cut nor a dead host takes it away.
-bool WrittenFiles::sees_disk_of(const std::string& path, const Outcome& outcome) const {
-  return outcome.view == identity_of_view() ||
-         (outcome.home && outcome.home == undo_.identity() && is_on_home_device(path));
+  for (const auto& [folder, last] : std::exchange(folders_, {}))
+    folders_[renamed(folder, from, to)] = is_within(folder, from) ? stamp : last;
 }
 
 void WrittenFiles::bring_folders() {
   std::error_code shows_at_the_next_write;
-  for (const std::string& folder : folders_) {
-    if (!sees_disk_of(folder, last_))
+  for (auto [folder, stamp] : folders_) {
+    stamp.depth = 0;
+    if (!status_of(folder).exists() && !books_.has_had(real_path(folder) + "/.", stamp))
       std::filesystem::create_directories(folder, shows_at_the_next_write);
   }
 }
 
+// Others may do as they like with a closed file while the job runs, as they may under any MPI.
+bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& file) {
+  const FileStatus now = status_of(path);
+  const Stamp& stamp = file.last.stamp;
+  if (file.is_open ? now.exists() && now.size >= file.last.after.size
+                   : now.exists() || stamp.run == books_.author().run)
+    return true;
+  const std::string real = real_path(path);
+  const auto explains = [&](const Note& note, bool is_own) {
+    using enum Note::Kind;
+    const bool is_later =
+        is_own ? note.moment > stamp.moment : note.moment.of_job >= stamp.moment.of_job;
+    if (note.kind == Note::Kind::kCommand) return is_later;
+    if (note.kind == kName || note.kind == kMoved) return is_later && is_within(real, note.path);
+    return now.exists() && note.path == real && (!is_own || is_later);
+  };
+  return std::ranges::any_of(books_.find(real).all, [&](const auto& book) {
+    return std::ranges::any_of(book.second->own(),
+                               [&](auto& note) { return explains(note, true); }) ||
+           std::ranges::any_of(book.second->of_others(),
+                               [&](auto& note) { return explains(note, false); });
+  });
+}
+
+// As refuse_lost asks for. It may have what was written after the save, if that is to be replayed.
+bool WrittenFiles::is_users_copy(const Place& place, const File& file) const {
+  const FileStatus now = status_of(place.path);
+  const FileStatus& then = file.last.after;
+  if (!now.exists() || now.changed_ns < then.changed_ns || now.size < then.size) return false;
+  if (now.changed_ns == then.changed_ns && now.size == then.size) return true;
+  return !file.copy && (now.size == then.size || !books_.has_forked_since(file.last.stamp));
+}
+
+void WrittenFiles::put_copy(const std::string& path, const File& file) {
+  const Place place = books_.open(real_path(path));
+  undo_.note_before({kCreate, path}, place);
+  undo_.note_before({kResize, path}, place);
+  undo_.sync(place.all);
+  const mode_t mode = file.last.after.mode & ACCESSPERMS;
+  std::filesystem::create_directories(folder_of(place.path));
+  const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  if (!out || write_at(out, 0, file.copy.value().bytes()) < 0) checked(-1, "cannot write " + path);
+  sync_path(path);
+  sync_path(folder_of(place.path));
+  undo_.note_changes_made();
+}
+
 bool WrittenFiles::bring(const std::string& path) {
+  books_.prepare_look_at(path);
   const auto found = files_.find(path);
-  if (found == files_.end() || found->second.is_here) return true;
+  if (found == files_.end() || found->second.is_here || !books_.are_kept()) return true;
   File& file = found->second;
-  // On the disk where it was written, whatever has become of it is the job's own doing.
-  const bool is_same_disk =
-      sees_disk_of(path, file.last) || file.last.folder == identity_of_folder(folder_of(path));
-  if (!is_same_disk || file.is_open) {
-    const FileStatus now = status_of(path);
-    const FileStatus& then = file.last.after;
-    // The user may have copied it here, with what was written after the save.
-    const bool has_grown = !file.copy && now.changed_ns >= then.changed_ns && now.size > then.size;
-    if (!has_grown && (!now.follows(then) || now.size < then.size)) {
-      if (!file.copy) return false;
-      undo_.note_before({kResize, path});
-      const Descriptor out(
-          ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, then.mode & ACCESSPERMS));
-      if (!out || write_at(out, 0, file.copy->bytes()) < 0) checked(-1, "cannot write " + path);
-    }
+  const std::string real = real_path(path);
+  const bool was_here = books_.has_had(real, file.last.stamp);
+  if (was_here && is_as_the_job_left_it(path, file)) return file.is_here = true;
+  const Place place = books_.open(real);
+  if (!was_here && !place.all.contains(file.last.stamp.notebook) &&
+      is_made_by_another_rank(place)) {
+    throw UsageError(fmt::format(
+        "the program goes on with {}, which it began on another disk, but this machine has another "
+        "rank's file of that name. Resume with as many machines as the job began with, and a spare",
+        path));
   }
+  if (is_users_copy(place, file)) {
+    place.book->add({Note::Kind::kGiven, real});
+  } else {
+    if (!file.copy) return false;
+    if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
+    put_copy(path, file);
+  }
+  place.book->set_has(real, file.last.stamp.moment, true);
+  place.book->sync();
   return file.is_here = true;
 }
 
-std::vector<std::string> WrittenFiles::grown() const {
-  std::vector<std::string> paths;
-  for (const auto& [path, file] : files_) {
-    if (status_of(path).size > file.last.after.size) paths.push_back(path);
+void WrittenFiles::bring_to_rename(const std::string& from, const std::string& to) {
+  std::vector<std::string> absent;
+  for (auto next = files_.lower_bound(from); next != files_.end() && next->first.starts_with(from);
+       ++next) {
+    if (is_within(next->first, from) && !bring(next->first)) absent.push_back(next->first);
   }
-  return paths;
+  for (const std::string& path : absent) {
+    const Place place = books_.open(real_path(renamed(path, from, to)));
+    place.book->set_has(place.path, books_.author().now(), false);
+  }
 }
 
-void WrittenFiles::refuse_lost(const std::string& path) {
+void WrittenFiles::refuse_lost(const std::string& path) const {
   throw UsageError(fmt::format(
-      "the program goes on with {}, but this machine lacks what was written to it before, and the "
+      "the program goes on with {}, but this machine lacks the {} bytes that it had, and the "
       "save holds no copy. Copy the file here with its time stamp (cp -p), and resume. Keep large "
       "files, and those that several ranks write, in a folder that all hosts share",
-      path));
+      path, has(path) ? last_status(path).size : 0));
 }
 
 }  // namespace polder::image

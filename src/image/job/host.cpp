@@ -53,7 +53,8 @@ void Host::run() try {
   threads_.set_states(saved ? restore(*saved)
                             : std::vector{load(program_, worker_.job_id(), memory_, code_)});
   rounds_.begin();
-  undo_.settle([this] { return disk_.grown(); });
+  books_.begin();
+  disk_.restore();
   begin_superstep();
   threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
 } catch (const std::exception& error) {
@@ -62,7 +63,8 @@ void Host::run() try {
 
 std::string Host::save() {
   files_.prepare_save();
-  undo_.note_save();
+  books_.note_save();
+  disk_.note_save();
   Encoder out;
   out.frame.header = kFormat;
   out(threads_.stop_all(), *this);
@@ -85,7 +87,6 @@ std::vector<ThreadState> Host::restore(const std::string& saved) {
   }
   memory_.restore([&] { core::load_saved_pages(worker_); });
   process_calls_.restore();
-  disk_.restore();
   repeats_failure_ = failing_boundaries_ > 0;
   log_.start();
   return threads;
@@ -231,7 +232,6 @@ void Host::report_crash(int signal, Address instruction) {
 
 void Host::pass_boundary() {
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
-  disk_.end_batch();
   log_.close(rounds_.step());
   if (disk_.holds_changes()) {
     std::optional<Receipt> earlier;
@@ -249,6 +249,7 @@ void Host::begin_superstep() {
   memory_.apply_protections();
   if (rounds_.has_ended()) {
     if (exit_status_ != 0) fail(describe_exit(exit_status_));
+    books_.end();
     job_.finish();
     std::_Exit(EXIT_SUCCESS);
   }

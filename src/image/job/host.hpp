@@ -16,7 +16,7 @@ class Host {
 
   [[noreturn]] void run();
 
-  POLDER_FIELDS(memory_, code_, streams_, undo_, disk_, files_, process_calls_, rounds_, pacing_,
+  POLDER_FIELDS(memory_, code_, streams_, books_, disk_, files_, process_calls_, rounds_, pacing_,
                 arrived_, may_have_mail_, receipt_, uses_avx2_, has_finalized_, failing_boundaries_,
                 exit_status_)
 
@@ -44,8 +44,8 @@ class Host {
   Threads threads_;
   ObservedLog log_{worker_};
   StandardStreams streams_{log_, job_.rank()};
-  UndoLog undo_{job_, [this] { return Moment{worker_.saves().superstep, rounds_.of_pod()}; }};
-  FileSystem disk_{log_, memory_, undo_, worker_.run_id()};
+  Notebooks books_{job_, [this] { return Moment{worker_.saves().superstep, rounds_.of_pod()}; }};
+  FileSystem disk_{log_, memory_, books_};
   Descriptors files_{disk_, streams_, log_, memory_};
   FileCalls file_calls_{files_, disk_, program_.path};
   ProcessCalls process_calls_{memory_, code_, threads_, files_, log_};

@@ -114,6 +114,8 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
   const bool lacks_causes = has_new_rival || falls_short(log, last);
   const bool moves_cells = plan.entries.contains(kSeesSeatsEntry) && last.seat_count != seat_count;
   plan.may_differ = is_changed || moves_cells || lacks_causes || plan.superstep < last.job_save;
+  if (plan.may_differ || log == nullptr || !last_value_of(*log, plan))
+    plan.entries.erase(kTimelineEntry);
 
   // Beyond the last line a run may observe otherwise, and print where the last run did not.
   plan.printed =

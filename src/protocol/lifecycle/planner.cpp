@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/resumption.hpp"
@@ -297,6 +298,7 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
   if (!obstacle && quiet < settings.cut_off && may_pass_over_a_save(plan, volunteers))
     return KeepWaiting{};
   plan.run = name_run(plan.link, past.latest_run, random);
+  plan.entries.try_emplace(kTimelineEntry, NamedEntry{plan.run});
   const std::size_t fewest = fewest_machines(settings, goes_on(past, plan));
   if (!obstacle) obstacle = leave_out_strangers(settings, plan, fewest, volunteers);
   if (obstacle && (patient || (obstacle->may_pass && quiet < settings.cut_off)))

@@ -15,6 +15,11 @@ std::optional<std::vector<std::byte>> Observer::next(const Position& position) {
   return to_bytes(earlier_[next_].value);
 }
 
+std::optional<std::vector<std::byte>> Observer::last() const {
+  if (next_ == earlier_.size()) return std::nullopt;
+  return to_bytes(earlier_.back().value);
+}
+
 Bytes Observer::observe(const Position& position, const core::Observation& look) {
   const std::uint64_t ordinal = position.ordinal();
   skip_to(ordinal);

@@ -17,6 +17,7 @@ class Observer {
   Bytes observe(const Position& position, const core::Observation& look);
   // What the next call would hand back, here or at a later position.
   std::optional<std::vector<std::byte>> next(const Position& position);
+  std::optional<std::vector<std::byte>> last() const;
 
  private:
   void skip_to(std::uint64_t ordinal);

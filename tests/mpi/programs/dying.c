@@ -1,4 +1,5 @@
-// A library to preload. The worker that takes away a file kills its machine, next to an append.
+// A library to preload. The worker that takes away a file kills its machine, next to an append,
+// or itself, once it has removed the job's notes.
 #include <dlfcn.h>
 #include <signal.h>
 #include <sys/uio.h>
@@ -10,4 +11,11 @@ ssize_t pwritev2(int file, const struct iovec* parts, int count, off_t offset, i
   const ssize_t written = real(file, parts, count, offset, flags);
   if (unlink("../die-after") == 0) kill(0, SIGKILL);
   return written;
+}
+
+int remove(const char* path) {
+  int (*real)(const char*) = dlsym(RTLD_NEXT, "remove");
+  const int result = real(path);
+  if (result == 0 && unlink("../die-at-the-end") == 0) raise(SIGKILL);
+  return result;
 }

@@ -1,4 +1,4 @@
-// restarts ROUNDS: keeps restart files and logs as models do, under names that change hands.
+// restarts ROUNDS [FOLDER]: keeps restart files and logs under names that change hands.
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -37,6 +37,7 @@ static void save_together(void) {
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (argc > 2) require(chdir(argv[2]) == 0, argv[2]);
   for (; goes_on(round_number, atoi(argv[1])); ++round_number) {
     if (rank == 0) put("log", O_APPEND, 0);
     put("alike", O_APPEND, 0);

@@ -1,4 +1,5 @@
 // Reaches one file by several paths, and hands variables to a command.
+#include <fcntl.h>
 #include <limits.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -26,6 +27,10 @@ int main(int argc, char** argv) {
   write_and_read(whole, "file");
   if (symlink("file", "latest") != 0 || mkdir("member", 0777) != 0) return 1;
   write_and_read("file", "latest");
+  const int reader = open("latest", O_RDONLY), writer = open(whole, O_WRONLY);
+  char letter = 0;
+  if (write(writer, "w", 1) != 1 || read(reader, &letter, 1) != 1) return 1;
+  printf("%c\n", letter);
   for (int turn = 0; turn < 1000; ++turn) {
     if (chdir("member") != 0 || chdir("..") != 0) return perror("chdir"), 1;
   }

@@ -1,0 +1,187 @@
+#include "image/files/batch.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <ranges>
+
+#include "model/codec.hpp"
+#include "polder/error.hpp"
+
+namespace polder::image {
+namespace {
+
+using Do = Change::Kind;
+using enum Note::Kind;
+
+Note note_of_append(Note::Kind kind, const Change& change, const Place& place) {
+  return {.kind = kind,
+          .path = place.path,
+          .size = change.text.size(),
+          .number = short_digest(change.text)};
+}
+
+}  // namespace
+
+Batch::Batch(Notebooks& books, UndoLog& undo, std::span<const Change> changes)
+    : books_(books), undo_(undo) {
+  if (!books.are_kept()) return;
+  for (const Change& change : changes) {
+    if (places_.contains(change.path)) continue;
+    add_place(change.path, books.open(books.real_path_of(change)));
+    if (change.kind == Do::kRename)
+      add_place(change.text, books.open(real_path(change.text, false)));
+    // Hosts may share any of them, and not their starting folder.
+    if (change.kind == Do::kCommand) all_.merge(books.reachable());
+  }
+  for (const auto& [identity, book] : written_) read_earlier_notes(*book);
+}
+
+void Batch::add_place(const std::string& path, Place place) {
+  written_.emplace(place.book->identity(), place.book);
+  all_.insert(place.all.begin(), place.all.end());
+  places_.emplace(path, std::move(place));
+}
+
+void Batch::read_earlier_notes(Notebook& book) {
+  const Moment now = books_.author().now();
+  for (const Note& note : std::views::reverse(book.own())) {
+    if (note.kind != kBegun && note.kind != kDone) continue;
+    if (note.moment < now) return;
+    if (!furthest_ || note.moment > furthest_->first.moment) furthest_ = {note, book.folder()};
+    if (note.moment > now) continue;
+    begun_.insert(book.identity());
+    if (note.kind == kDone && !note.is_forgotten)
+      receipts_[book.identity()] = decode<Receipt>(note.text);
+  }
+}
+
+Stamp Batch::stamp_of(const Change& change) const {
+  if (!books_.are_kept()) return {};
+  const Place& place = place_of(change.path);
+  const auto within = std::filesystem::path(place.path).lexically_relative(place.book->folder());
+  return {books_.author().run, books_.author().now(), place.book->identity(),
+          static_cast<int>(std::ranges::distance(within)), short_digest(within.string())};
+}
+
+bool Batch::was_begun(const Change& change) const {
+  return !begun_.empty() && begun_.contains(place_of(change.path).book->identity());
+}
+
+const Receipt* Batch::earlier_receipt(const Change& change) const {
+  if (receipts_.empty()) return nullptr;
+  const auto found = receipts_.find(place_of(change.path).book->identity());
+  return found != receipts_.end() ? &found->second : nullptr;
+}
+
+void Batch::doubt_given_files() {
+  for (const auto& [identity, book] : written_) {
+    if (std::ranges::count(book->own(), kGiven, &Note::kind) > 0) begun_.insert(identity);
+  }
+}
+
+void Batch::require_no_later_batch(bool is_replaying) const {
+  if (!furthest_ || (is_replaying && furthest_->first.moment == books_.author().now())) return;
+  // This process was frozen, and its successor has gone on.
+  if (furthest_->first.run == books_.author().run) ::kill(::getpid(), SIGKILL);
+  throw UsageError(fmt::format(
+      "the program's files in {} are newer than all that the job's own disks know of, as after "
+      "restoring a backup. Resume with --accept-changed-inputs, which puts them back to the save",
+      furthest_->second));
+}
+
+void Batch::begin(std::span<const Change> changes) {
+  for (const Change& change : changes) watch_notebooks(change);
+  const auto is_append_in_doubt = [&](const Change& change) {
+    return change.kind == Do::kAppend && was_begun(change);
+  };
+  if (std::ranges::any_of(changes, is_append_in_doubt)) doubt_.emplace(all_).require();
+  for (const auto& [identity, book] : written_) {
+    if (!doubt_) at_work_.push_back(book->begin_work());
+    book->add({kBegun});
+  }
+  if (!books_.are_kept()) return;
+  for (const Change& change : changes) note_before(change);
+  undo_.sync(all_);
+}
+
+void Batch::note_before(const Change& change) {
+  const Place& place = place_of(change.path);
+  undo_.note_before(change, place);
+  if (change.kind == Do::kAppend) place.book->add(note_of_append(kAppending, change, place));
+  if (change.kind == Do::kRename) undo_.note_renaming(place, place_of(change.text));
+  if (change.kind != Do::kCommand) return;
+  at_work_.clear();  // it may take hours
+  for (const auto& [identity, book] : all_) book->add({.kind = kCommand, .text = change.text});
+}
+
+void Batch::note_gone(std::uint64_t notebook) {
+  NotebookSet witnesses = written_;
+  if (const auto home = books_.open_home()) witnesses.emplace(home->identity(), home);
+  for (const auto& [identity, book] : witnesses) book->add({.kind = kGone, .number = notebook});
+  all_.merge(witnesses);
+}
+
+// A folder may take a notebook with it, and a replay must not then think that it is on a new disk.
+void Batch::watch_notebooks(const Change& change) {
+  const bool is_command = change.kind == Do::kCommand;
+  const bool takes_name = change.kind == Do::kRename || change.kind == Do::kRemove;
+  if (!books_.are_kept() || !(is_command || takes_name)) return;
+  const std::string& path = place_of(change.path).path;
+  if (!is_command && !S_ISDIR(status_of(path, false).mode)) return;
+  books_.find(path + "/.");
+  for (const auto& [identity, book] : books_.reachable()) {
+    if (!is_command && !is_within(book->folder(), path)) continue;
+    if (!is_command) note_gone(identity);
+    watched_.emplace_back(book, open_unseen(book->folder()));
+  }
+}
+
+void Batch::note_landing(const Change& append, std::uint64_t offset) {
+  if (!books_.are_kept()) return;
+  Note note = note_of_append(kLanded, append, place_of(append.path));
+  note.offset = offset;
+  landings_.push_back(note);
+  place_of(append.path).book->add(std::move(note));
+}
+
+// All ranks that can have appended since this one looked at the file are in its superstep of the
+// job. Its pod-mates are in its superstep of the pod.
+std::vector<Note> Batch::appends_beside(const Change& append) const {
+  const Place& place = place_of(append.path);
+  const Author& author = books_.author();
+  std::vector<Note> notes = landings_;
+  for (const auto& [identity, book] : place.all) {
+    std::ranges::copy_if(book->of_others(), std::back_inserter(notes), [&](const Note& note) {
+      return (note.kind == kLanded || note.kind == kAppending) &&
+             (note.pod == author.pod ? note.moment == author.now()
+                                     : note.moment.of_job == author.now().of_job);
+    });
+  }
+  std::ranges::copy_if(place.book->own(), std::back_inserter(notes), [&](const Note& note) {
+    return note.kind == kAppending && note.moment == author.now();
+  });
+  std::erase_if(notes, [&](const Note& note) { return note.path != place.path; });
+  return notes;
+}
+
+void Batch::end(const Receipt& receipt) {
+  undo_.note_changes_made();
+  for (const auto& [book, folder] : watched_) {
+    if (book->is_in_place()) continue;
+    written_.erase(book->identity());
+    all_.erase(book->identity());
+    note_gone(book->identity());
+    const std::string now = real_path(fmt::format("/proc/self/fd/{}", folder.get()));
+    for (const auto& [identity, witness] : written_) witness->refer_to(now);
+  }
+  for (const auto& [identity, book] : written_)
+    book->add({.kind = kDone, .text = encode(receipt).header, .since = books_.author().start});
+  for (const auto& [identity, book] : all_) book->sync();
+  at_work_.clear();
+  doubt_.reset();
+}
+
+}  // namespace polder::image

@@ -1,0 +1,221 @@
+#include "image/files/notebooks.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "image/files/undoing.hpp"
+#include "image/job/observed_log.hpp"
+#include "polder/error.hpp"
+#include "polder/pages.hpp"
+
+namespace polder::image {
+namespace {
+
+// A rank's last observed value. Notebooks are removed only once it is safe, so a replay that finds
+// it does not take their absence for another disk.
+constexpr std::string_view kAllWritten = "all files are written";
+
+constexpr std::size_t kMostRememberedLooks = 100'000;
+
+bool can_write(const std::string& folder) { return ::access(folder.c_str(), W_OK) == 0; }
+
+// Other ranks remove it at the same time.
+void remove_together(const std::string& folder) {
+  std::error_code error;
+  do {
+    std::filesystem::remove_all(folder, error);
+  } while (error == std::errc::no_such_file_or_directory && status_of(folder).exists());
+}
+
+}  // namespace
+
+Notebooks::Notebooks(Job& job, std::function<Moment()> now)
+    : worker_(job.untyped()),
+      author_{worker_.job_id(), core::timeline(worker_), worker_.run_id(), job.pod().index(),
+              job.rank(),       std::move(now)},
+      timeline_(author_.timeline) {
+  const auto last = core::last_observed(worker_);
+  has_ended_before_ = last && chars_in(*last) == kAllWritten;
+  worker_.settle_with(job.state<Index>("files").id, [this](Index, core::Settling when) {
+    if (when != core::Settling::kAtTheFinish) return;
+    if (are_kept() && !home_.empty()) folders_.insert(home_);
+    for (const std::string& folder : folders_) remove_together(author_.notebook_in(folder));
+  });
+}
+
+void Notebooks::begin() {
+  if (!are_kept()) return;
+  author_.start = author_.now();
+  if (timeline_ != author_.timeline)
+    forks_[std::exchange(timeline_, author_.timeline)] = author_.start.of_job;
+  if (can_write(".")) {
+    home_ = start_ = real_path(".");
+  } else if (const char* const home = std::getenv("HOME"); home != nullptr && can_write(home)) {
+    home_ = real_path(home);
+  }
+  settle(home_);
+  for (const std::string& folder : folders_) settle(folder);
+}
+
+void Notebooks::end() {
+  if (!are_kept()) return;
+  for (const auto& [identity, book] : reachable()) folders_.insert(book->folder());
+  observe(worker_, {}, kAllWritten);
+  if (!folders_.empty()) worker_.await_causes();
+}
+
+void Notebooks::note_save() {
+  const Index job_save = worker_.saves().on_disks;
+  if (job_save_ == job_save) return;
+  // The job save before the newest is for --accept-older-save.
+  const Index older = std::exchange(job_save_, job_save).value_or(0);
+  for (const auto& [identity, book] : known_) book->forget_before(older);
+}
+
+std::shared_ptr<Notebook> Notebooks::notebook_in(const std::string& folder) {
+  const auto identity = folder.empty() ? std::nullopt : Notebook::identity_in(folder, author_);
+  if (!identity) return nullptr;
+  std::shared_ptr<Notebook>& book = known_[*identity];
+  if (!book || book->folder() != folder)
+    book = std::make_shared<Notebook>(folder, *identity, author_);
+  return book;
+}
+
+void Notebooks::add_reachable(const std::string& folder, NotebookSet& books) {
+  for (std::vector<std::string> due{folder}; !due.empty();) {
+    const std::shared_ptr<Notebook> book = notebook_in(due.back());
+    due.pop_back();
+    if (book && books.emplace(book->identity(), book).second)
+      std::ranges::move(book->references(), std::back_inserter(due));
+  }
+}
+
+NotebookSet Notebooks::reachable() {
+  NotebookSet books;
+  add_reachable(home_, books);
+  for (const std::string& folder : folders_) add_reachable(folder, books);
+  for (const auto& [identity, book] : NotebookSet(known_)) add_reachable(book->folder(), books);
+  return books;
+}
+
+bool Notebooks::is_abandoned(const Note& note) const {
+  const auto fork = forks_.find(note.timeline);
+  return note.timeline != timeline_ && (fork == forks_.end() || note.moment.of_job >= fork->second);
+}
+
+bool Notebooks::has_forked_since(const Stamp& stamp) const {
+  return std::ranges::any_of(forks_,
+                             [&](const auto& fork) { return fork.second > stamp.moment.of_job; });
+}
+
+// A folder that goes back to its old name may bring one more notebook with it.
+void Notebooks::settle(const std::string& folder) {
+  while (true) {
+    NotebookSet books;
+    add_reachable(folder, books);
+    std::erase_if(books, [](const auto& book) { return book.second->is_settled(); });
+    if (books.empty()) return;
+    take_back(books, std::bind_front(&Notebooks::is_abandoned, this));
+  }
+}
+
+void Notebooks::prepare_look_at(const std::string& path) {
+  if (!are_kept() || looked_at_.contains(path)) return;
+  if (looked_at_.size() == kMostRememberedLooks) looked_at_.clear();
+  find(real_path(path, false));
+  find(real_path(path) + "/.");
+  looked_at_.insert(path);
+}
+
+std::string Notebooks::real_path_of(const Change& change) const {
+  if (change.kind == Change::Kind::kCommand) return (home_.empty() ? real_path(".") : home_) + "/.";
+  if (change.kind != Change::Kind::kSetMode) return real_path(change.path, change.is_of_content());
+  return real_path(change.path) + (S_ISDIR(status_of(change.path).mode) ? "/." : "");
+}
+
+// Hosts may start in different folders below one notebook, where one name means different files.
+// So what lies in the starting folder is never noted above it.
+Place Notebooks::find(const std::string& real_path) {
+  Place place{real_path};
+  bool is_above_start = false;
+  for (const std::string& folder : folders_on_mount(real_path)) {
+    ++place.folders_on_mount;
+    if (const std::shared_ptr<Notebook> book = notebook_in(folder)) {
+      if (!book->is_settled()) settle(folder);
+      if (!place.book && !is_above_start) place.book = book;
+      place.all.emplace(book->identity(), book);
+    }
+    is_above_start |= folder == start_;
+  }
+  return place;
+}
+
+std::shared_ptr<Notebook> Notebooks::open_in(const std::string& folder) {
+  if (!notebook_in(folder)) Notebook::create_in(folder, author_);
+  if (std::shared_ptr<Notebook> book = notebook_in(folder)) return book;
+  throw UsageError(fmt::format("the job's notes in {} are damaged. Put them back, and resume",
+                               author_.notebook_in(folder)));
+}
+
+std::shared_ptr<Notebook> Notebooks::open_home() {
+  return home_.empty() ? nullptr : open_in(home_);
+}
+
+Place Notebooks::open(const std::string& real_path) {
+  Place place = find(real_path);
+  if (!place.book) {
+    const std::vector<std::string> folders = folders_on_mount(real_path);
+    auto folder = std::ranges::find(folders, start_);
+    if (folder == folders.end()) folder = std::ranges::find_if(folders, can_write);
+    if (folder == folders.end()) {
+      throw UsageError(fmt::format(
+          "the program writes {}, but none of its folders on that file system can be written, so "
+          "a replay could not tell what the file has had. Make one writable, and resume",
+          real_path));
+    }
+    place.book = open_in(*folder);
+    place.all.emplace(place.book->identity(), place.book);
+  }
+  if (const std::string& folder = place.book->folder(); folder != home_) {
+    folders_.insert(folder);
+    if (const std::shared_ptr<Notebook> home = open_home()) home->refer_to(folder);
+  }
+  return place;
+}
+
+bool Notebooks::is_newer_than_notes(const std::string& path) {
+  return are_kept() && std::ranges::any_of(find(real_path(path)).all, [&](const auto& book) {
+           return status_of(path).changed_ns >= status_of(book.second->file("identity")).changed_ns;
+         });
+}
+
+bool Notebooks::is_gone(std::uint64_t identity, NotebookSet witnesses) {
+  const auto [known, is_new] = gone_.try_emplace(identity, false);
+  if (!is_new) return known->second;
+  if (const auto home = notebook_in(home_)) witnesses.emplace(home->identity(), home);
+  const auto says_so = [&](const Note& note) {
+    return note.kind == Note::Kind::kGone && note.number == identity;
+  };
+  return known->second = std::ranges::any_of(witnesses, [&](const auto& book) {
+           return std::ranges::any_of(book.second->own(), says_so) ||
+                  std::ranges::any_of(book.second->of_others(), says_so);
+         });
+}
+
+bool Notebooks::has_had(const std::string& real_path, const Stamp& stamp) {
+  if (!are_kept() || has_ended_before_) return true;
+  const Place place = find(real_path);
+  if (const auto first = place.all.find(stamp.notebook); first != place.all.end())
+    return first->second->has(real_path, stamp.moment);
+  if (place.book && place.book->has(real_path, stamp.moment)) return true;
+  if (is_gone(stamp.notebook, place.all)) return true;
+  if (stamp.depth <= place.folders_on_mount) return false;
+  throw UsageError(fmt::format(
+      "this host has mounted a folder of {}, and the job's notes on that file lie above the folder "
+      "on another host. Resume on that host, or mount the folder with the notes in its place",
+      real_path));
+}
+
+}  // namespace polder::image

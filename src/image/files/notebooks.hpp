@@ -1,0 +1,76 @@
+// The one rule for the program's files: **notes on a file lie beside it.**
+//
+// A rank notes each change in a notebook in one of the file's own folders, on the same mount. So
+// whoever sees the file sees the notes, on any host, after any boot, and in any copy or snapshot.
+// They tell a replay which changes this disk has had, and a new timeline what to take back.
+#pragma once
+
+#include <set>
+
+#include "image/files/change.hpp"
+#include "image/files/notebook.hpp"
+#include "polder/job.hpp"
+
+namespace polder::image {
+
+struct Place {
+  std::string path;                // the real one
+  std::shared_ptr<Notebook> book;  // in which this rank notes it. Null if there is none yet
+  NotebookSet all;                 // in which any rank may have
+  int folders_on_mount = 0;        // above the path
+};
+
+class Notebooks {
+ public:
+  Notebooks(Job& job, std::function<Moment()> now);
+
+  const Author& author() const { return author_; }
+  bool are_kept() const { return author_.job != 0; }
+
+  // In a new process, before it looks at any file. This and all calls that meet a notebook first
+  // take back what other timelines did after this one left them, or throw UsageError.
+  void begin();
+  void prepare_look_at(const std::string& path);
+  void note_save();
+  void end();  // after the last superstep
+
+  std::string real_path_of(const Change& change) const;
+  Place find(const std::string& real_path);
+  Place open(const std::string& real_path);  // makes a notebook if need be
+  // That of the folder where the program starts, or else of the user's home. It refers to all
+  // others, and notes commands. Null if neither can be written.
+  std::shared_ptr<Notebook> open_home();
+  NotebookSet reachable();
+
+  // Whether this disk has had the change to this path that got the stamp.
+  bool has_had(const std::string& real_path, const Stamp& stamp);
+  bool is_newer_than_notes(const std::string& path);  // as all that the job has written is
+  // Whether a timeline has been left since, so that a file may hold what the job has given up.
+  bool has_forked_since(const Stamp& stamp) const;
+
+  POLDER_FIELDS(timeline_, forks_, folders_)
+
+ private:
+  std::shared_ptr<Notebook> notebook_in(const std::string& folder);
+  void add_reachable(const std::string& folder, NotebookSet& books);
+  void settle(const std::string& folder);
+  bool is_abandoned(const Note& note) const;
+  bool is_gone(std::uint64_t identity, NotebookSet witnesses);
+  std::shared_ptr<Notebook> open_in(const std::string& folder);
+
+  core::Worker& worker_;
+  Author author_;
+  std::string start_;  // the folder, if it can be written
+  std::string home_;
+  NotebookSet known_;
+  std::set<std::string> looked_at_;
+  std::map<std::uint64_t, bool> gone_;
+  std::optional<Index> job_save_;
+  bool has_ended_before_ = false;
+
+  std::uint64_t timeline_ = 0;
+  std::map<std::uint64_t, std::int64_t> forks_;  // the superstep at which each earlier one was left
+  std::set<std::string> folders_;  // of the notebooks that this rank has written in, but home_
+};
+
+}  // namespace polder::image

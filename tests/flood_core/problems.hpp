@@ -153,10 +153,10 @@ inline Problem with_structures(Problem problem) {
   }
   const Culvert culvert{.width = 3, .height = 2, .length = 50};
   problem.pipes = {
-      {.ends = {{{9, 3}, {9, 22}}}, .kind = culvert},
-      {.ends = {{{21, 59}, {20, 56}}}, .kind = culvert},
-      {.ends = {{{21, 59}, {45, 2}}}, .kind = Pump{Series::constant(40)}},
-      {.ends = {{{3, 2}, {30, 29}}}, .kind = Pump{Series::constant(90), {{0.02F, -0.01F}}}}};
+      {.strands = {{{9, 3}, {9, 22}}}, .kind = culvert},
+      {.strands = {{{21, 59}, {20, 56}}}, .kind = culvert},
+      {.strands = {{{21, 59}, {45, 2}}}, .kind = Pump{Series::constant(40)}},
+      {.strands = {{{3, 2}, {30, 29}}}, .kind = Pump{Series::constant(90), {{0.02F, -0.01F}}}}};
   problem.breaches = {{.cells = {10, 56, 14, 70}, .start = 4, .duration = 30, .bottom = -3},
                       {.cells = {0, 3, 7, 14}, .level = 0.03F, .duration = 40, .bottom = -5.5F}};
   return problem;

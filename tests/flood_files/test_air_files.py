@@ -175,3 +175,11 @@ def test_grids_that_cannot_be_meant_are_refused(folder, axes, value, said, messa
 )
 def test_a_mistake_is_refused_with_its_line(folder, sections, message):
     assert "scenario.toml" + message in folder.refusal(sections, **SETTINGS)
+
+
+def test_a_mark_for_missing_wind_is_told_from_a_breeze(folder):
+    wind = '[[wind]]\nspeed = { file = "mast.csv", unit = "knots" }\ndirection = 99\n'
+    (folder.path / "mast.csv").write_text("0,1\n900,1\n1800,9.9\n3600,1\n")
+    assert rise(folder, wind).any()
+    (folder.path / "mast.csv").write_text("0,1\n900,1\n1800,99\n3600,1\n")
+    assert "mast.csv:3: 99 looks like a mark" in folder.refusal(wind, **SETTINGS)

@@ -249,3 +249,40 @@ def test_a_river_backs_up_behind_a_dam_until_all_of_it_passes(lab, kind):
             conserved(out),
         ]
     )
+
+
+@pytest.mark.parametrize("oblique", [False, True])
+@pytest.mark.parametrize("kind", ["culvert", "pump"])
+def test_a_pipe_that_is_wider_than_a_cell_is_not_choked(lab, kind, oblique):
+    grid, angle = Grid(70, 50, 1), lab.angle(oblique)
+    along, _ = grid.axes(angle)
+    ends = {"from": point(grid, angle, -10), "to": point(grid, angle, 10), "width": 8}
+    truth = 0.6 * 8 * 0.5 * np.sqrt(2 * G * 1.25)
+    out = lab.run(
+        grid,
+        terrain=np.select([along < -5, along < 5], [0, 9], -4.0),
+        manning=0.02,
+        initial_depth=np.select([along < -5, along < 5], [1.5, 0], 2),
+        duration=200,
+        level=[
+            {"mask": 1.0 * (along < -25), "level": 1.5},
+            {"mask": 1.0 * (along > 25), "level": -2},
+        ],
+        **{kind: [ends | ({"height": 0.5} if kind == "culvert" else {"discharge": truth})]},
+    )
+    check([near("discharge", out.structure(f"{kind} 1").values[-1], truth, 0.03), conserved(out)])
+
+
+@pytest.mark.parametrize("pipe", [{"pump": {"discharge": 3}}, {"culvert": BOX}])
+def test_a_river_that_leaves_by_a_pipe_is_not_taken_to_be_dammed(lab, pipe):
+    grid, [(kind, keys)] = Grid(100, 3, 2), pipe.items()
+    river = dict(
+        terrain=np.where(abs(grid.x - 100) < 10, np.nan, -grid.x / 100),
+        manning=0.012,
+        duration=1000,
+        inflow=[{"box": grid.edge("west"), "discharge": 2}],
+        outflow=[{"edge": "east"}],
+    )
+    assert "could never leave" in lab.refusal(grid, **river)
+    out = lab.run(grid, **river, **{kind: [keys | {"from": [89, 3], "to": [111, 3]}]})
+    check([near("discharge", out.structure(f"{kind} 1").values[-1], 2, 0.02)])

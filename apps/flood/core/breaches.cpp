@@ -6,6 +6,8 @@ namespace {
 // Rain on a levee's crown stands high, but sets nothing off.
 constexpr float kLeastPressingDepth = 0.1F;  // m
 
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
 // With room for vectors that load beyond the ends of its rows.
 Plane<float> copy_for_thread(const Plane<const float>& bed, const Window& cells) {
   thread_local std::vector<float> memory;
@@ -43,17 +45,21 @@ void Breaches::watch(const Tick& tick, const GroundView& ground, const WaterView
     const Breach& breach = problem_.breaches[number];
     if (!breach.level) continue;
     const Window cells = in_and_around(breach, problem_);
+    const Window around = (cells & box).grown(1) & cells;
+    std::vector<double> starts;
+    for_each_cell(around, [&](Index row, Index column) {
+      starts.push_back(start_of(number, nodes, row, column).value_or(kNever));
+    });
+    const Plane<const double> known{starts.data(), around};
     for_each_cell(cells & box, [&](Index row, Index column) {
       const float depth = *old.depth.at(row, column);
-      std::optional<double> start;
-      if (depth >= kLeastPressingDepth && *ground.bed.at(row, column) + depth >= *breach.level)
-        start = tick.start;
-      const Window near = Window{row, column, row + 1, column + 1}.grown(1) & cells;
-      for_each_cell(near, [&](Index y, Index x) {
-        const std::optional<double> known = start_of(number, nodes, y, x);
-        if (known && (!start || known < start)) start = known;
-      });
-      if (start) nodes.set(node_at(number, row, column), {.since = *start, .is_on = 1});
+      const bool gives_way =
+          depth >= kLeastPressingDepth && *ground.bed.at(row, column) + depth >= *breach.level;
+      double start = gives_way ? tick.start : kNever;
+      for_each_cell(Window{row, column, row + 1, column + 1}.grown(1) & cells,
+                    [&](Index y, Index x) { start = std::min(start, *known.at(y, x)); });
+      if (start < *known.at(row, column))
+        nodes.set(node_at(number, row, column), {.since = start, .is_on = 1});
     });
   }
 }

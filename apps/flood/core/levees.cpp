@@ -52,6 +52,10 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
   std::ranges::stable_sort(
       pieces, {}, [&](const Levees::Piece& one) { return std::pair(place(one), -one.height); });
   pieces.erase(std::ranges::unique(pieces, {}, place).begin(), pieces.end());
+  for (Levees::Piece& piece : pieces) {
+    piece.may_sink =
+        std::ranges::any_of(problem.breaches, [&](const Breach& one) { return one.takes(piece); });
+  }
   return pieces;
 }
 
@@ -62,7 +66,8 @@ Levees::Levees(const Problem& problem) : breaches_(problem), pieces_(highest_pie
 void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                                const Window& cells, const auto& action) const {
   pieces_.for_each_in(cells, [&](const Piece& piece) {
-    const float crest = breaches_.lowered(piece, piece.height, nodes, tick.end());
+    const float crest =
+        piece.may_sink ? breaches_.lowered(piece, piece.height, nodes, tick.end()) : piece.height;
     if (crest > *ground.bed.at(piece.row, piece.column) &&
         crest > *ground.bed.at(piece.next_row(), piece.next_column()))
       action(piece, crest);

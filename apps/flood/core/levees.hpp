@@ -14,6 +14,7 @@ class Levees {
     float height = 0;
     float coefficient = 0;  // for the face's whole width
     std::size_t levee = 0;
+    bool may_sink = false;  // in a breach
   };
 
   explicit Levees(const Problem& problem);

@@ -14,15 +14,15 @@ Wiring::Wiring(const Problem& problem) {
     parts.push_back({fmt::format("{} #{}", place, ++counts[place]), nodes.size(), count});
   };
   for (const Pipe& pipe : problem.pipes) {
-    const auto& [from, to] = pipe.ends;
-    const bool is_pump = std::holds_alternative<Pump>(pipe.kind);
-    add_part(fmt::format("{} {} {} {} {}", is_pump ? "pump" : "culvert", from.row, from.column,
-                         to.row, to.column),
-             2);
-    links.push_back({nodes.size() + 1, nodes.size(), pipe.cells_apart()});
-    links.push_back({nodes.size(), nodes.size() + 1, pipe.cells_apart()});
-    nodes.push_back({from.row, from.column});
-    nodes.push_back({to.row, to.column});
+    const char* const kind = std::holds_alternative<Pump>(pipe.kind) ? "pump" : "culvert";
+    for (const Pipe::Strand& strand : pipe.strands) {
+      const auto& [from, to] = strand;
+      add_part(fmt::format("{} {} {} {} {}", kind, from.row, from.column, to.row, to.column), 2);
+      links.push_back({nodes.size() + 1, nodes.size(), strand.delay()});
+      links.push_back({nodes.size(), nodes.size() + 1, strand.delay()});
+      nodes.push_back({from.row, from.column});
+      nodes.push_back({to.row, to.column});
+    }
   }
   for (const Breach& breach : problem.breaches) {
     first_of_breach.push_back(nodes.size());

@@ -34,8 +34,8 @@ struct NodeState {
   std::int32_t is_on = 0;  // a pump runs, or a breach has begun
 };
 
-// The nodes of a problem: both ends of each pipe, and then, row by row, the cells in and around
-// each breach that waits for a level.
+// The nodes of a problem: both ends of each pipe's strands, and then, row by row, the cells in and
+// around each breach that waits for a level.
 struct Wiring {
   struct Node {
     Index row = 0;

@@ -33,23 +33,26 @@ double pumped(const Pump& pump, const Tick& tick, NodeState& state) {
   return state.is_on ? pump.discharge.integral(tick.start, tick.end()) / tick.length : 0;
 }
 
-double let_in(const Culvert& culvert, const NodeState& state, double round_trip_steps,
+double let_in(const Culvert& culvert, double share, const NodeState& state, double round_trip_steps,
               double cell_area_per_step) {
   const Signal& here = state.said;
   const Signal& there = state.heard;
-  if (!there.is_sent) return 0;
+  if (!there.is_sent || here.depth == 0) return 0;
   const double floor = culvert.invert.value_or(std::max(here.bed, there.bed));
   const double head = here.bed - floor + here.depth;
   const double tail = there.bed - floor + there.depth;
   const double fills_pit = std::max(head - tail, 0.0) * cell_area_per_step / round_trip_steps;
   const double growth = kGrowthOfFlow * state.flow + kGrowthForPit * fills_pit;
-  return std::min(steady_flow(culvert, head, tail), state.flow + growth / round_trip_steps);
+  return std::min(share * steady_flow(culvert, head, tail), state.flow + growth / round_trip_steps);
 }
 
 std::vector<Pipes::End> ends_of(const Problem& problem) {
   std::vector<Pipes::End> ends;
-  for (const Pipe& pipe : problem.pipes) {
-    for (const auto& [row, column] : pipe.ends) ends.push_back({row, column, ends.size()});
+  for (std::size_t pipe = 0; pipe < problem.pipes.size(); ++pipe) {
+    for (const Pipe::Strand& strand : problem.pipes[pipe].strands) {
+      for (const auto& [row, column] : {strand.from, strand.to})
+        ends.push_back({row, column, ends.size(), pipe, strand.delay()});
+    }
   }
   return ends;
 }
@@ -68,7 +71,7 @@ void Pipes::convey(const Tick& tick, const GroundView& ground, const Nodes& node
                    const WaterView& old, const Forced& forced, const Window& cells,
                    const Window& box) const {
   ends_.for_each_in(cells, [&](const End& end) {
-    const auto& [row, column, node] = end;
+    const auto& [row, column, node, pipe, delay] = end;
     NodeState state = nodes.old(node);
     // It goes by the water that the last step has left, as a gauge there shows it.
     state.said = {state.said.taken, *ground.bed.at(row, column), *old.depth.at(row, column), 1};
@@ -86,15 +89,16 @@ NodeState Pipes::step_end(const End& end, const Tick& tick, NodeState state, flo
   depth += depth_of(given);
   arrived += depth_of(given);
 
-  const Pipe& pipe = problem_.pipes[end.pipe()];
+  const Pipe& pipe = problem_.pipes[end.pipe];
+  const double share = 1 / static_cast<double>(pipe.strands.size());
   const double area_per_step = problem_.cell_size * problem_.cell_size / tick.length;
   double flow = 0;
   if (const auto* culvert = std::get_if<Culvert>(&pipe.kind)) {
-    const double round_trip_steps = 2 * static_cast<double>(pipe.cells_apart() + 2);
+    const double round_trip_steps = 2 * static_cast<double>(end.delay + 2);
     if (end.is_first() || !culvert->has_flap)
-      flow = let_in(*culvert, state, round_trip_steps, area_per_step);
+      flow = let_in(*culvert, share, state, round_trip_steps, area_per_step);
   } else if (end.is_first()) {
-    flow = pumped(std::get<Pump>(pipe.kind), tick, state);
+    flow = share * pumped(std::get<Pump>(pipe.kind), tick, state);
   }
   flow = std::min(flow, depth * area_per_step);
 

@@ -14,8 +14,9 @@ class Pipes {
     Index row = 0;
     Index column = 0;
     std::size_t node = 0;
+    std::size_t pipe = 0;
+    Index delay = 1;
 
-    std::size_t pipe() const { return node / 2; }
     bool is_first() const { return node % 2 == 0; }
   };
 

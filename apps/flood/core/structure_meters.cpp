@@ -57,7 +57,7 @@ void StructureMeters::measure(double time, const WaterView& water, const Nodes& 
   });
 
   structures_.pipes.ends().for_each_in(window, [&](const Pipes::End& end) {
-    const std::size_t structure = problem_.levees.size() + end.pipe();
+    const std::size_t structure = problem_.levees.size() + end.pipe;
     const NodeState state = nodes.old(end.node);
     const Volume flow = std::llround(state.flow / problem_.cell_size * kFlowUnits);
     const Volume entered = volume_in(state.said.taken - state.given);

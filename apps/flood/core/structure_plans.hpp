@@ -60,21 +60,28 @@ struct Culvert {
   bool has_flap = false;  // so that water only enters at its first end
 };
 
-// Takes water from one cell to another, however far apart they are.
+// Takes water from one place to another, however far apart they are.
 struct Pipe {
   struct End {
     Index row = 0;
     Index column = 0;
+
+    Window cell() const { return {row, column, row + 1, column + 1}; }
+  };
+
+  struct Strand {
+    End from;
+    End to;
+
+    // The steps that news takes from one to the other.
+    Index delay() const {
+      return std::max({Index{1}, std::abs(from.row - to.row), std::abs(from.column - to.column)});
+    }
   };
 
   std::string name;
-  std::array<End, 2> ends;
+  std::vector<Strand> strands;  // one for each cell of its width. They share its flow evenly
   std::variant<Pump, Culvert> kind;
-
-  // At least 1.
-  Index cells_apart() const {
-    return std::max(std::abs(ends[0].row - ends[1].row), std::abs(ends[0].column - ends[1].column));
-  }
 };
 
 // Lowers the ground of some cells, and the crests on their faces, at an even pace.

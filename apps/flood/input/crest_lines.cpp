@@ -144,13 +144,13 @@ class LayerReader {
     const std::string place = fmt::format("{}, feature {}", file_.path, feature.GetFID());
     const OGRGeometryUniquePtr shape(
         OGRGeometryFactory::forceToMultiLineString(feature.StealGeometry()));
-    const auto is_blank = [](const OGRFeature::FieldValue& field) { return !*field.GetAsString(); };
     bool has_values = false;
-    for (const auto& field : feature) has_values |= !is_blank(field);
+    for (const auto& field : feature) has_values |= !trimmed(field.GetAsString(), " \t").empty();
     if (!shape && !has_values) return;
     if (!shape || wkbFlatten(shape->getGeometryType()) != wkbMultiLineString) {
-      refuse(place, "it is {}. Draw it as a line or a polygon, or delete it.",
-             shape ? fmt::format("a {}", lower_case(shape->getGeometryName())) : "nowhere");
+      refuse(place, "{}. Draw it as a line or a polygon, or delete it.",
+             shape ? fmt::format("it is a {}", lower_case(shape->getGeometryName()))
+                   : "it has no shape that GDAL can read");
     }
     const std::optional<double> crest = crest_of(feature, place);
     for (const OGRLineString* part : *shape->toMultiLineString()) {

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "core/outlets.hpp"
-#include "core/stairs.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -137,10 +136,11 @@ std::string span_of(const Terrain& terrain) {
       map.y(static_cast<double>(terrain.grid().bottom)), map.north);
 }
 
-Window point_cell(const Section& section, std::string_view key, const Terrain& terrain) {
+GridPoint grid_point(const Section& section, std::string_view key, const Terrain& terrain) {
   const std::vector<double> point = section.numbers(key);
   if (point.size() != 2) refuse(section.place(key), "{} must be [x, y]", key);
-  return cell_under(point[0], point[1], section, terrain);
+  cell_under(point[0], point[1], section, terrain);
+  return {terrain.placement().row(point[1]), terrain.placement().column(point[0])};
 }
 
 Window strip_cells(const Section& section, const Terrain& terrain) {

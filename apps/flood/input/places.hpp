@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/stairs.hpp"
 #include "input/section.hpp"
 #include "input/terrain.hpp"
 
@@ -13,7 +14,9 @@ namespace flood {
 
 // The cell under `x` and `y`.
 Window point_cell(const Section& section, const Terrain& terrain);
-Window point_cell(const Section& section, std::string_view key, const Terrain& terrain);  // [x, y]
+
+// The place of a key's [x, y], which must be on the terrain.
+GridPoint grid_point(const Section& section, std::string_view key, const Terrain& terrain);
 
 // The cells of `box`, which keeps its length even if it is narrower than a cell.
 Window strip_cells(const Section& section, const Terrain& terrain);

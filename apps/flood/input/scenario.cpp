@@ -171,7 +171,8 @@ class Reader {
            add_pipe(read_culvert(section, terrain()), section, "culvert");
          });
     each("pump",
-         {"from", "to", "discharge", "start_level", "stop_level", "factor", "offset", "name"},
+         {"from", "to", "discharge", "start_level", "stop_level", "width", "factor", "offset",
+          "name"},
          [&](const Section& section) {
            add_pipe(read_pump(section, terrain(), feeds()), section, "pump");
          });
@@ -186,8 +187,10 @@ class Reader {
 
   void add_pipe(Pipe pipe, const Section& section, const std::string& kind) {
     pipe.name = structure_name(section, kind);
-    for (const auto& [key, end] : {std::pair("from", pipe.ends[0]), {"to", pipe.ends[1]}})
-      sites_.push_back({section.place(key), {{end.row, end.column, end.row + 1, end.column + 1}}});
+    for (const auto& [from, to] : pipe.strands) {
+      sites_.push_back({section.place("from"), {from.cell()}});
+      sites_.push_back({section.place("to"), {to.cell()}});
+    }
     problem_.pipes.push_back(std::move(pipe));
   }
 

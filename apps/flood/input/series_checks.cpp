@@ -156,9 +156,14 @@ void refuse_thousands(const Table& table, std::size_t column) {
 // in time. Floods rise from nothing, so a discharge or a rain rate must be further out than a
 // level.
 void refuse_marks(const Table& table, const std::vector<double>& values, const Quantity& quantity) {
-  if (&quantity == &kWindDirection) return;  // which may jump to any value in its range
+  // Nobody marks a gap with everyday weather, such as 999 hPa or 9.9 m/s.
+  if (&quantity == &kWindDirection || &quantity == &kPressure) return;
+  const auto is_mark = [&](double value) {
+    return is_customary_mark(value) &&
+           (quantity.subject != Subject::kWind || std::abs(value) >= 99);
+  };
   std::vector<double> readings = values;
-  std::erase_if(readings, is_customary_mark);
+  std::erase_if(readings, is_mark);
   if (readings.size() == values.size()) return;
   if (readings.empty()) readings = {0};
   const bool is_level = &quantity != &kDischarge && &quantity != &kRainRate;
@@ -166,7 +171,7 @@ void refuse_marks(const Table& table, const std::vector<double>& values, const Q
   const double margin = is_level ? std::max(most - least, 5.0) : 10 * most + 300;
   for (std::size_t row = 0, end = 0; row < values.size(); row = end) {
     while (end < values.size() && values[end] == values[row]) ++end;
-    if (!is_customary_mark(values[row])) continue;
+    if (!is_mark(values[row])) continue;
     if (values[row] >= least - margin && values[row] <= most + margin &&
         !is_spike(values, row, end, is_level))
       continue;

@@ -12,6 +12,7 @@ namespace flood {
 namespace {
 
 constexpr double kFarthestPoint = 1e8;  // cells from the terrain
+constexpr std::size_t kMostWatchedCells = 100'000;
 
 float level_at(const Section& section, std::string_view key, const Terrain& terrain) {
   check_level(section.number(key), section.place(key));
@@ -41,16 +42,53 @@ void add_crests(const CrestLine& line, std::size_t end, const Terrain& terrain, 
   });
 }
 
-Pipe pipe_between_ends(const Section& section, const Terrain& terrain) {
-  const Window from = point_cell(section, "from", terrain);
-  const Window to = point_cell(section, "to", terrain);
-  if (from == to) {
+// The way from a section's `from` to its `to`.
+class Route {
+ public:
+  Route(const Section& section, const Terrain& terrain)
+      : grid_(terrain.grid()),
+        cell_size_(terrain.placement().cell_width * terrain.placement().metres_per_unit),
+        from_(grid_point(section, "from", terrain)),
+        to_(grid_point(section, "to", terrain)) {
+    if (beside(from_, 0).cell() != beside(to_, 0).cell()) return;
     refuse(section.place("to"),
            "from and to lie in one cell, so no water would move. Put them at least {:.6g} apart.",
            terrain.placement().cell_width);
   }
-  return {.ends = {{{from.top, from.left}, {to.top, to.left}}}};
-}
+
+  double length() const { return cells() * cell_size_; }
+
+  // Side by side, since one cell cannot pass the flow of a wider mouth.
+  std::vector<Pipe::Strand> strands(double width) const {
+    std::vector<Pipe::Strand> all(
+        static_cast<std::size_t>(std::max(width / cell_size_ + 0.25, 1.0)));
+    double aside = -0.5 * static_cast<double>(all.size() - 1);
+    for (Pipe::Strand& strand : all) {
+      strand = {beside(from_, aside / cells()), beside(to_, aside / cells())};
+      ++aside;
+    }
+    return all;
+  }
+
+ private:
+  double down() const { return to_.row - from_.row; }
+  double across() const { return to_.column - from_.column; }
+  double cells() const { return std::sqrt(down() * down() + across() * across()); }
+
+  // By this share of the length.
+  Pipe::End beside(const GridPoint& point, double share) const {
+    const auto within = [](double place, Index count) {
+      return std::clamp<Index>(static_cast<Index>(place), 0, count - 1);
+    };
+    return {within(point.row + share * across(), grid_.bottom),
+            within(point.column - share * down(), grid_.right)};
+  }
+
+  Window grid_;
+  double cell_size_;
+  GridPoint from_;
+  GridPoint to_;
+};
 
 double seconds_into_run(const Section& section, std::string_view key, const Section& top,
                         std::optional<Instant> start) {
@@ -105,7 +143,7 @@ Levee read_levee(const Section& section, const Terrain& terrain, Fingerprint& fi
 }
 
 Pipe read_culvert(const Section& section, const Terrain& terrain) {
-  Pipe pipe = pipe_between_ends(section, terrain);
+  const Route route(section, terrain);
   for (const char* key : {"width", "height"}) section.require_at_most_one("diameter", key);
   Culvert culvert{.is_round = !section.has("width") && !section.has("height"),
                   .has_flap = section.flag("flap", false)};
@@ -115,24 +153,19 @@ Pipe read_culvert(const Section& section, const Terrain& terrain) {
   };
   culvert.width = size("width");
   culvert.height = size("height");
-  const double across = section.numbers("to")[0] - section.numbers("from")[0];
-  const double up = section.numbers("to")[1] - section.numbers("from")[1];
   culvert.length =
-      static_cast<float>(section.has("length") ? section.positive("length")
-                                               : std::sqrt(across * across + up * up) *
-                                                     terrain.placement().metres_per_unit);
+      static_cast<float>(section.has("length") ? section.positive("length") : route.length());
   if (section.has("invert")) culvert.invert = level_at(section, "invert", terrain);
   if (section.has("loss")) culvert.loss = static_cast<float>(section.positive("loss"));
   if (section.has("manning")) {
     culvert.manning =
         positive_up_to(section, "manning", 1, "Manning's n, such as 0.013, not its inverse");
   }
-  pipe.kind = culvert;
-  return pipe;
+  return {.strands = route.strands(culvert.width), .kind = culvert};
 }
 
 Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds) {
-  Pipe pipe = pipe_between_ends(section, terrain);
+  const Route route(section, terrain);
   Pump pump{feeds.series(section, kDischarge, Adjustment::of(section))};
   if (section.has("start_level") || section.has("stop_level")) {
     pump.levels = {level_at(section, "start_level", terrain),
@@ -143,8 +176,10 @@ Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds
           "stop_level must be below start_level. Both are of the water that the pump draws from.");
     }
   }
-  pipe.kind = std::move(pump);
-  return pipe;
+  const float width = section.has("width")
+                          ? positive_up_to(section, "width", 200, "in metres, and at most 200")
+                          : 0;
+  return {.strands = route.strands(width), .kind = std::move(pump)};
 }
 
 Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
@@ -157,6 +192,12 @@ Breach read_breach(const Section& section, const Section& top, const Terrain& te
     refuse(section.place("duration"), "duration is the seconds that it takes to open, or 0");
   if (section.has("level")) {
     breach.level = level_at(section, "level", terrain);
+    if (breach.cells.size() > kMostWatchedCells) {
+      refuse(section.place("box"),
+             "this box has {} cells, and one that waits for a level may have {}. Draw it closer "
+             "round the gap.",
+             breach.cells.size(), kMostWatchedCells);
+    }
   } else if (section.has("start")) {
     breach.start = seconds_into_run(section, "start", top, start);
   } else {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/breaches.hpp"
 #include "core/outlets.hpp"
 
 namespace flood {
@@ -24,6 +25,13 @@ void for_each_way_out(const Problem& problem, const Window& cells, Action action
       ++at;
     });
   }
+  for (const Pipe& pipe : problem.pipes) {
+    for (const auto& [from, to] : pipe.strands) {
+      if (std::holds_alternative<Pump>(pipe.kind) && cells.contains(from.row, from.column))
+        action(Finding{values_of(problem.bed, from.cell())[0], from.row, from.column},
+               Spill::Exit::kOutlet);
+    }
+  }
 }
 
 }  // namespace
@@ -35,6 +43,14 @@ std::vector<float> values_of(const Field& field, const Window& window) {
 }
 
 Spill::Spill(const Problem& problem, const Finding& source) : problem_(problem) {
+  for (const Pipe& pipe : problem.pipes) {
+    const auto* culvert = std::get_if<Culvert>(&pipe.kind);
+    if (!culvert) continue;
+    for (const auto& [from, to] : pipe.strands) {
+      culverts_.insert({{from.row, from.column}, to});
+      if (!culvert->has_flap) culverts_.insert({{to.row, to.column}, from});
+    }
+  }
   reach(source.row, source.column);
 }
 
@@ -50,6 +66,11 @@ Spill::Site& Spill::site(Index row, Index column) {
     for_each_cell(cells, [&, at = bed.begin()](Index y, Index x) mutable {
       last_tile_.at(y, x)->bed = *at++;
     });
+    for (const Breach& breach : problem_.breaches) {
+      for_each_cell(breach.cells & cells, [&](Index y, Index x) {
+        last_tile_.at(y, x)->bed = worn_down(breach, last_tile_.at(y, x)->bed, breach.duration + 1);
+      });
+    }
     for_each_way_out(problem_, cells, [&](const Finding& cell, Exit exit) {
       last_tile_.at(cell.row, cell.column)->exit = exit;
     });
@@ -69,6 +90,8 @@ Finding Spill::next() {
   shore_.pop();
   for (const Edge side : kEdges)
     reach(cell.row + rows_toward(side), cell.column + columns_toward(side));
+  for (auto [next, end] = culverts_.equal_range({cell.row, cell.column}); next != end; ++next)
+    reach(next->second.row, next->second.column);
   return cell;
 }
 

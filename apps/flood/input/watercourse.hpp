@@ -12,8 +12,8 @@ namespace flood {
 // A river may have to rise so far to leave. Surveys are no more exact.
 inline constexpr double kHarmlessRise = 0.1;  // m
 
-// Water that spreads from a cell, always to the lowest one on its shore. It reads only the terrain
-// that it comes near. Each cell is a Finding of its height.
+// Water that spreads from a cell, always to the lowest one on its shore, also through culverts and
+// breaches. It reads only the terrain that it comes near. Each cell is a Finding of its height.
 class Spill {
  public:
   enum class Exit : char { kNone, kOutlet, kHeld };
@@ -38,6 +38,7 @@ class Spill {
 
   const Problem& problem_;
   std::map<std::pair<Index, Index>, std::vector<Site>> tiles_;
+  std::multimap<std::pair<Index, Index>, Pipe::End> culverts_;  // their outlets, by inlet
   Plane<Site> last_tile_;
   std::priority_queue<Finding, std::vector<Finding>, std::greater<>> shore_;
 };
@@ -52,7 +53,7 @@ struct Pond {
 // way that are deeper than kHarmlessRise, each with its lowest cell first.
 std::vector<Pond> ponds_on_course(Spill& spill);
 
-// The lowest of these cells that is an outlet or is held at a level.
+// The lowest of these cells that is an outlet or a pump's intake, or is held at a level.
 Finding lowest_way_out(const Problem& problem, const Window& cells);
 
 std::vector<float> values_of(const Field& field, const Window& window);

@@ -98,7 +98,24 @@ It was 28 to 32% off on twelve seeds, against a limit of 30. Halving the lead ga
 That weight later made [a current into a hollow swing](flood-local-steps.md#what-the-trials-found).
 Stoker's misfit fell from 4.0 to 2.8%, and Ritter's from 7.5 to 6.5%. One trial centred the depth before the onset of flow. A negative head then made a NaN, which lost 3e-5 of the water without a sign.
 
-`normal-0.01-oblique` fails on 5 of 24 seeds, at Froude numbers from 0.79 on. Its inflows arrive at rest, and a second-order solver raises the water as much, so we left the scheme alone.
+`normal-0.01-oblique` fails on 5 of 24 seeds, at Froude numbers from 0.79 on. Its inflows arrive at rest, and a second-order solver raises the water as much, so at first we left the scheme alone.
+
+## Rivers that come over the edge
+
+The fault lay in what an inflow means. On the grid's edge it stands for a river that is already moving. At rest, its water pays the velocity head, and also dilutes its cell's momentum. We tried to spare it both.
+These are the failures of the oblique `normal` cases in 30 seeds, or in 40 for the last row:
+
+| an inflow on the edge | slope 0.01 | 0.1 | 0.3 | |
+|---|---|---|---|---|
+| at rest | 7 | 0 | 0 | |
+| pays the head, and does not dilute | 5 | fails seed 1 | fails seed 1 | tried on all inflows |
+| pays the head, and dilutes by half | 0 | 3 | 8 | tried on all inflows |
+| enters as fast as it goes on, up to the waves' speed | 0 | 13 | 10 | |
+| the same with no limit | 0 | 3 | 0 | nothing would slow a jet on a smooth bed |
+| the same, but at rest once it outruns its waves | 0 | 0 | 0 | its cell swings by up to 7 cm at each step |
+| **brings three quarters of its momentum and energy** | 0 | 0 | 0 | steady at every slope that we tried |
+
+Three quarters is a choice between the two ends, whose errors have opposite signs. It was the only share that we tried, and it was tried on these cases.
 
 ## Speed
 

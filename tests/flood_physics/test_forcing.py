@@ -127,3 +127,24 @@ def test_a_hot_start_keeps_the_arrival_depth_with_its_peaks(lab):
     assert "arrival_depth = 0.2" in lab.refusal(grid, **scenario, arrival_depth=0.02)
     scenario |= dict(initial_state=dict(file=state, keep_peaks=False), arrival_depth=0.02)
     assert lab.run(grid, **scenario).raster("arrival_time")[2, 0] == 2000
+
+
+@pytest.mark.parametrize("slope", [0.002, 0.008, 0.011, 0.013, 0.016, 0.02, 0.03, 0.05])
+def test_a_river_comes_over_the_edge_with_a_current_and_is_steady(lab, slope):
+    """Its Froude number is 1 at a slope of 0.01."""
+    grid = Grid(40, 4, 10)
+    out = lab.run(
+        grid,
+        terrain=50 - slope * grid.x,
+        manning=0.03,
+        duration=1500,
+        gauge_every=7.3,
+        inflow=[dict(box=grid.edge("west"), discharge=80)],
+        outflow=[dict(edge="east")],
+        gauge=[dict(name="edge", x=5, y=15)],
+    )
+    late = out.gauge("edge", "depth").values[-20:]
+    assert np.ptp(late) < 0.001
+    if slope < 0.01:
+        normal = (2 * 0.03 / slope**0.5) ** 0.6
+        assert normal < late[-1] < normal + (2 / normal) ** 2 / (2 * 9.81)

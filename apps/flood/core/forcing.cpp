@@ -31,7 +31,7 @@ GrainsOf<std::int64_t> grains_of(const RunningTotal& volume, double area, const 
 
 // Adds to all cells but walls, and returns how much.
 Volume add_depth(const GrainsOf<std::int64_t>& grains, const GroundView& ground,
-                 const Forced& forced, const Window& cells) {
+                 const Forced& forced, const Window& cells, const Window& grid) {
   constexpr auto kGrain = static_cast<float>(scheme::kGrain);
   std::int64_t total = 0;
   for_each_cell(cells, [&](Index row, Index column) {
@@ -39,7 +39,8 @@ Volume add_depth(const GrainsOf<std::int64_t>& grains, const GroundView& ground,
     float& value = *forced.depth.at(row, column);
     const std::int64_t due = scheme::due_at(value, grains.before, grains.more);
     value += static_cast<float>(due) * kGrain;
-    *forced.arrived.at(row, column) += static_cast<float>(due) * kGrain;
+    const bool is_on_edge = !grid.grown(-1).contains(row, column);
+    *forced.arrived.at(row, column) += static_cast<float>(due) * (is_on_edge ? -kGrain : kGrain);
     total += due;
   });
   return volume_of(kGrain) * total;
@@ -127,7 +128,7 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
     const auto& amount = dose.inflows[inflow];
     if (amount.more <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
     for (const Window& cells : problem_.inflows[inflow].cells) {
-      moved.inflow += add_depth(amount, ground, forced, cells & box);
+      moved.inflow += add_depth(amount, ground, forced, cells & box, problem_.grid());
     }
   }
   for (const Shower& shower : dose.showers) moved.rain += shower.fall(ground, depth, box);

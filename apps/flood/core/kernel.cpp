@@ -220,10 +220,10 @@ class Sweep {
     Lanes fastest = 0.0F;
     for (const Index at : near_water) {
       const Lanes depth = load(depths + at);
-      const Cell<Lanes> cell = prepare_cell<Lanes>(
-          step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
-          load(old_depths + at), depth, arrived ? dilution(lanes_at(arrived + at), depth) : 0.0F,
-          faces.pair(0, at), faces.pair(1, at));
+      const Cell<Lanes> cell =
+          prepare_cell<Lanes>(step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
+                              load(old_depths + at), depth, arrived ? lanes_at(arrived + at) : 0.0F,
+                              faces.pair(0, at), faces.pair(1, at));
       cells.set(at, cell);
       fastest = max(only(lanes_at(inside + at) > 0.0F, cell.signal), fastest);
     }

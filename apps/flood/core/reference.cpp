@@ -35,10 +35,10 @@ std::vector<single::Cell<float>> prepare_row(const scheme::Coefficients& step,
   const OldFaces faces(old, row, 0);
   for (Index column = 0; column <= columns; ++column) {
     const float depth = *forced.depth.at(row, column);
-    cells[column] = single::prepare_cell(
-        step, *ground.bed.at(row, column), ground.roughness_at(row, column),
-        *old.depth.at(row, column), depth, single::dilution(*forced.arrived.at(row, column), depth),
-        faces.pair(0, column), faces.pair(1, column));
+    cells[column] =
+        single::prepare_cell(step, *ground.bed.at(row, column), ground.roughness_at(row, column),
+                             *old.depth.at(row, column), depth, *forced.arrived.at(row, column),
+                             faces.pair(0, column), faces.pair(1, column));
   }
   return cells;
 }

@@ -111,6 +111,12 @@ HWY_INLINE V squared_entry_through(const Pair<V>& faces) {
 }
 
 template <class V>
+HWY_INLINE V squared_exit_from_wall(const Pair<V>& faces) {
+  const V current = faces.first.velocity + faces.second.velocity;
+  return only(faces.first.velocity * faces.second.velocity == 0.0F, current * current);
+}
+
+template <class V>
 HWY_INLINE V slowing_between(const Pair<V>& faces) {
   return max(faces.first.velocity - faces.second.velocity, 0.0F);
 }
@@ -122,13 +128,20 @@ HWY_INLINE V impulse_between(const Pair<V>& faces) {
   return max(min(faces.first.flow + faces.second.flow, most), least) * slowing_between(faces);
 }
 
-// `x` has the west and east faces, and `y` the others. `diluted` is as dilution.
+// `x` has the west and east faces, and `y` the others. `arrived` is as in Forced.
 template <class V>
 HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V old_depth, V depth,
-                                V diluted, const Pair<V>& x, const Pair<V>& y) {
+                                V arrived, const Pair<V>& x, const Pair<V>& y) {
   const V drag = drag_of(step, depth, roughness);
-  const V entry_x = squared_entry_through(x);
-  const V entry_y = squared_entry_through(y);
+  V entry_x = squared_entry_through(x);
+  V entry_y = squared_entry_through(y);
+  V diluted = 0.0F;
+  if (any(abs(arrived) > 0.0F)) [[unlikely]] {
+    const V share = only(arrived < 0.0F, V(scheme::kRiverShare));
+    diluted = dilution(abs(arrived), depth) * (1.0F - share);
+    entry_x = max(entry_x, share * squared_exit_from_wall(x));
+    entry_y = max(entry_y, share * squared_exit_from_wall(y));
+  }
   const V twice_x = abs(x.first.velocity + x.second.velocity);
   const V twice_y = abs(y.first.velocity + y.second.velocity);
   const V twice_speed = sqrt(twice_x * twice_x + twice_y * twice_y);

@@ -31,6 +31,10 @@ inline constexpr float kFilmShare = 1.0F / 3;
 inline constexpr float kUnrestPerSquaredSpeed = static_cast<float>(2 / kGravity);
 inline constexpr float kUnrestPerSlowing = static_cast<float>(7 * 0.68 / kGravity);
 
+// A river that comes over the grid's edge brings this share of the momentum and energy with which
+// it goes on. With all of it, nothing would slow a jet.
+inline constexpr float kRiverShare = 0.75F;
+
 // A flow sets in gradually between the dry depth and twice that, or a steady drizzle would pulse.
 inline constexpr float kOnset = 1.96875F;
 

@@ -40,7 +40,9 @@ using WaterView = WaterPlanes<const float>;
 // The depths in the middle of a step: the water has moved, and the forcing may change them.
 struct Forced {
   Plane<float> depth;
-  Plane<float> arrived;  // the part of it that inflows have brought, at rest. Absent with none
+  // The part of it that inflows have brought, at rest. It is negated on the grid's edge, where it
+  // comes with a current (kRiverShare). Absent with none.
+  Plane<float> arrived;
   // m/s that the weather adds to the east and the south faces, before friction. Absent with none.
   std::array<Plane<float>, 2> kicks;
 };

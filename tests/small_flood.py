@@ -28,13 +28,14 @@ class Folder:
     def __init__(self, path):
         self.path = path
         self.out = path / "out"
+        self.program = "polder-flood-serial"
         write_raster(path / "dem.tif", GROUND)
 
     def run(self, sections=INFLOW, **changes):
         settings = {**SETTINGS, **changes}
         lines = [f"{key} = {value}\n" for key, value in settings.items() if value is not None]
         (self.path / "scenario.toml").write_text("".join(lines) + sections)
-        return run(program("polder-flood-serial"), self.path / "scenario.toml", "--out", self.out)
+        return run(program(self.program), self.path / "scenario.toml", "--out", self.out)
 
     def outcome(self, sections=INFLOW + gauge(), **changes):
         """The final state, the gauge's readings and the position of the results."""

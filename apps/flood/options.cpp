@@ -1,6 +1,7 @@
 #include "options.hpp"
 
 #include <fmt/format.h>
+#include <sched.h>
 
 #include <CLI/CLI.hpp>
 
@@ -24,15 +25,25 @@ bool lies_in(const std::filesystem::path& input, const std::filesystem::path& ou
                     no_such_folder);
 }
 
-Setting setting_of(const std::string& text) {
-  const std::size_t sign = text.find('=');
-  if (sign == std::string::npos)
-    throw InputError(fmt::format("--set {}: write KEY=VALUE, with no spaces", text));
-  return {CLI::detail::trim_copy(text.substr(0, sign)),
-          CLI::detail::trim_copy(text.substr(sign + 1)), "--set " + text};
+}  // namespace
+
+std::vector<Setting> settings_of(const std::vector<std::string>& texts) {
+  std::vector<Setting> settings;
+  for (const std::string& text : texts) {
+    const std::size_t sign = text.find('=');
+    if (sign == std::string::npos)
+      throw InputError(fmt::format("--set {}: write KEY=VALUE, with no spaces", text));
+    settings.push_back({CLI::detail::trim_copy(text.substr(0, sign)),
+                        CLI::detail::trim_copy(text.substr(sign + 1)), "--set " + text});
+  }
+  return settings;
 }
 
-}  // namespace
+int usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::max(CPU_COUNT(&cores), 1);
+}
 
 std::optional<Options> parse_options(int argc, char** argv) {
   Options options{.seed = kDefaultSeed};
@@ -83,7 +94,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
   if (options.scenario.empty() && options.synthetic.empty()) {
     throw InputError("give a scenario file and --out DIR, or --synthetic wet|basin");
   }
-  for (const std::string& text : settings) options.settings.push_back(setting_of(text));
+  options.settings = settings_of(settings);
   return options;
 }
 

@@ -25,6 +25,11 @@ struct Options {
 // Throws InputError. Returns nothing if it has printed the help instead.
 std::optional<Options> parse_options(int argc, char** argv);
 
+// From the values of --set. Throws InputError.
+std::vector<Setting> settings_of(const std::vector<std::string>& texts);
+
+int usable_cores();  // for a process that is no worker of a job
+
 // Reads or makes the scenario, and selects the instruction set. Throws InputError.
 Scenario set_up(const Options& options);
 

@@ -11,7 +11,7 @@ namespace flood {
 // One of FinalCells.
 struct FinalCell {
   float bed, depth, east, south, east_velocity, south_velocity;
-  float greatest_depth, arrival_time, greatest_speed, greatest_hazard;
+  float greatest_depth, arrival_time, greatest_speed, greatest_hazard, peak_time, time_flooded;
 };
 
 // What a forecast hands over.

@@ -55,6 +55,8 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
   };
   greatest_depth_ = add_record("greatest depth");
   arrival_time_ = add_record("arrival time");
+  if (problem.records.peak_time) peak_time_ = add_record("peak time");
+  if (problem.records.time_flooded) time_flooded_ = add_record("time flooded");
   if (problem.hazard == Hazard::kNone) return;
   has_hazard_ = true;
   greatest_speed_ = add_record("greatest speed");
@@ -82,8 +84,10 @@ Water Fields::next_water(const Slice& slice) const {
 }
 
 Peaks Fields::peaks(const Slice& slice) const {
-  return {plane_of(slice.update(greatest_depth_), slice.owned()),
-          plane_of(slice.update(arrival_time_), slice.owned())};
+  const auto plane = [&](std::optional<polder::Record<float>> record) {
+    return record ? plane_of(slice.update(*record), slice.owned()) : Plane<float>();
+  };
+  return {plane(greatest_depth_), plane(arrival_time_), plane(peak_time_), plane(time_flooded_)};
 }
 
 HazardPeaks Fields::hazard_peaks(const Slice& slice) const {

@@ -53,10 +53,12 @@ class Fields {
   std::optional<polder::Constant<float>> infiltration_;
   polder::Record<float> greatest_depth_;
   polder::Record<float> arrival_time_;
+  std::optional<polder::Record<float>> peak_time_;
+  std::optional<polder::Record<float>> time_flooded_;
   bool has_hazard_ = false;
   polder::Record<float> greatest_speed_;
   polder::Record<float> greatest_hazard_;
-  std::vector<polder::Record<float>> records_;  // those of the four that it has
+  std::vector<polder::Record<float>> records_;  // all that it has
   std::optional<StructureNetwork> network_;
   polder::List<Window> boxes_;
   EditorMail<Finding> findings_;

@@ -4,6 +4,7 @@
 
 #include "cluster/swap.hpp"
 #include "core/cell_loops.hpp"
+#include "core/flood_times.hpp"
 
 namespace flood {
 namespace {
@@ -32,8 +33,10 @@ void Recorder::start(const polder::Step& step, const Slice& own) {
 
 void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
                       const Volumes& moved) {
-  kernel::record_peaks(depth, fields_.peaks(slice), window_of(slice.owned()),
-                       problem_.arrival_depth, static_cast<float>(tick.end()));
+  const Peaks peaks = fields_.peaks(slice);
+  record_times(problem_, tick, depth, peaks, window_of(slice.owned()));
+  kernel::record_peaks(depth, peaks, window_of(slice.owned()), problem_.arrival_depth,
+                       static_cast<float>(tick.end()));
   if (moved == Volumes{}) return;
   const std::scoped_lock lock(mutex_);
   noted_[slice.step()].add_moved(tick.report, moved);

@@ -19,7 +19,12 @@ constexpr int kMostDrafts = 10;
 // Of one turn, which bounds the editor's memory and the logs.
 constexpr Index kMostTurnBytes = 64 << 20;
 
-constexpr std::size_t kPlanes = FinalCells::kPlanes.size();
+// Those that are not absent. All workers that hold cells have the same.
+std::vector<FinalCells::Values FinalCells::*> planes_of(const FinalCells& cells) {
+  std::vector planes(FinalCells::kPlanes.begin(), FinalCells::kPlanes.end());
+  std::erase_if(planes, [&](auto plane) { return (cells.*plane).data == nullptr; });
+  return planes;
+}
 
 // Comes before a block's summary or body, on their way to the editor.
 struct Label {
@@ -107,14 +112,15 @@ class ResultWriter::Writing {
     }
     for (const Step& step : job_.once()) {
       const FinalCells own = cells_(step);
+      const auto planes = planes_of(own);
       std::map<int, std::vector<float>> parcels;
       for (const Index block : results_.blocks().touching(box_)) {
         if (owners_.owner(block) == step.rank()) continue;
         const Window cells = results_.blocks().window(block) & box_;
         std::vector<float>& parcel = parcels[owners_.owner(block)];
-        float* const piece = &*parcel.insert(parcel.end(), kPlanes * cells.size(), 0);
-        for (std::size_t plane = 0; plane < kPlanes; ++plane)
-          copy_overlap(own.*FinalCells::kPlanes[plane], plane_in(piece, cells, plane));
+        float* const piece = &*parcel.insert(parcel.end(), planes.size() * cells.size(), 0);
+        for (std::size_t plane = 0; plane < planes.size(); ++plane)
+          copy_overlap(own.*planes[plane], plane_in(piece, cells, plane));
       }
       step.set(kept_.pieces_, swap(step, parcels, std::vector(holders.begin(), holders.end())));
     }
@@ -123,14 +129,15 @@ class ResultWriter::Writing {
   PackedBlock pack(Index block, const FinalCells& own, std::span<const float> pieces) const {
     const Window window = results_.blocks().window(block);
     if (owners_.pieces_for(block).empty()) return results_.pack(own.part(window));
-    std::vector<float> values(kPlanes * window.size());
+    const auto planes = planes_of(own);
+    std::vector<float> values(planes.size() * window.size());
     FinalCells whole;
-    for (std::size_t plane = 0; plane < kPlanes; ++plane) {
+    for (std::size_t plane = 0; plane < planes.size(); ++plane) {
       const Plane<float> to = plane_in(values.data(), window, plane);
-      copy_overlap(own.*FinalCells::kPlanes[plane], to);
+      copy_overlap(own.*planes[plane], to);
       for (const auto& [holder, start, cells] : owners_.pieces_for(block))
-        copy_overlap(plane_in(&pieces[kPlanes * start], cells, plane), to);
-      whole.*FinalCells::kPlanes[plane] = to;
+        copy_overlap(plane_in(&pieces[planes.size() * start], cells, plane), to);
+      whole.*planes[plane] = to;
     }
     return results_.pack(whole);
   }

@@ -6,6 +6,7 @@
 #include "core/cell_loops.hpp"
 #include "core/clock.hpp"
 #include "core/face_flow.hpp"
+#include "core/gauge_speed.hpp"
 
 namespace flood {
 namespace {
@@ -23,8 +24,17 @@ Volume flow_through(const Line& line, const WaterView& water, const Window& wind
   return total;
 }
 
+// If the problem records the gauges' speeds, their faces lie between the gauges and the lines.
+std::size_t items_of_gauges(const Problem& problem) {
+  return problem.gauges.size() * (problem.records.gauge_speed ? 1 + GaugeFaces().size() : 1);
+}
+
+std::size_t first_face(const Problem& problem, std::size_t gauge) {
+  return kFirstGauge + problem.gauges.size() + gauge * GaugeFaces().size();
+}
+
 std::size_t first_of_structures(const Problem& problem) {
-  return kFirstGauge + problem.gauges.size() + problem.lines.size();
+  return kFirstGauge + items_of_gauges(problem) + problem.lines.size();
 }
 
 // `amounts` is by item. `totals` are those of the report before.
@@ -53,6 +63,12 @@ Report make_report(const Problem& problem, std::size_t number, std::span<const V
                 .structures = StructureMeters::readings(problem, of_structures)};
   for (const Volume bits : amounts.subspan(kFirstGauge, problem.gauges.size())) {
     report.gauges.push_back(std::bit_cast<GaugeReading>(static_cast<std::uint64_t>(bits)));
+  }
+  for (std::size_t gauge = 0; problem.records.gauge_speed && gauge < report.gauges.size();
+       ++gauge) {
+    const Volume* const faces = &amounts[first_face(problem, gauge)];
+    report.speeds.push_back(
+        speed_of({faces[0], faces[1]}, report.gauges[gauge].depth, problem.dry_depth));
   }
   for (const Volume flow : amounts.first(first_of_structures(problem)).last(problem.lines.size())) {
     report.discharges.push_back(discharge_of(flow, problem.cell_size));
@@ -86,12 +102,17 @@ void Ledger::add_readings(std::size_t report, const Problem& problem, const Stru
   const GroundView ground = meters.breaches().lowered(intact, nodes, time, window);
   add_stored(report, kernel::stored_in(water.depth, window));
   for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
+    if (problem.records.gauge_speed) {
+      std::size_t item = first_face(problem, gauge);
+      for (const Volume faces : faces_in(window, problem.gauges[gauge], water))
+        add(report, item++, faces);
+    }
     const auto& [name, row, column] = problem.gauges[gauge];
     if (!window.contains(row, column)) continue;
     const float depth = *water.depth.at(row, column);
     add_gauge(report, gauge, {depth, *ground.bed.at(row, column) + depth});
   }
-  std::size_t item = kFirstGauge + problem.gauges.size();
+  std::size_t item = kFirstGauge + items_of_gauges(problem);
   for (const Line& line : problem.lines) add(report, item++, flow_through(line, water, window));
   meters.measure(time, water, nodes, window,
                  [&](std::size_t amount, Volume more) { add(report, item + amount, more); });

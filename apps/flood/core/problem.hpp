@@ -162,6 +162,15 @@ enum class Hazard {
   kRating,   // d (v + 0.5), and for debris 0.5 more, or 1 where d is over 0.25 m
 };
 
+// What is recorded only if the scenario asks. The two times each cost 4 bytes a cell, and a loop in
+// each step (journal/flood-warnings.md).
+struct Records {
+  bool greatest_level = false;
+  bool peak_time = false;
+  bool time_flooded = false;
+  bool gauge_speed = false;
+};
+
 // What an earlier run has left, beside its depth. A field that is not set stands for zeros.
 struct EarlierState {
   Field east;
@@ -172,6 +181,8 @@ struct EarlierState {
   Field arrival_time;
   Field greatest_speed;
   Field greatest_hazard;
+  Field peak_time;
+  Field time_flooded;
   Totals totals;
   std::vector<NodeRecord> nodes;
 };
@@ -235,6 +246,7 @@ struct Problem {
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;
+  Records records;
   std::vector<Requirement> requirements;
   std::vector<Feed> feeds;  // none in a made-up problem
 

@@ -46,6 +46,7 @@ struct Report {
   std::vector<double> discharges;            // m3/s, in the order of Problem::lines
   Totals totals;                             // the balance, exactly
   std::vector<StructureReading> structures;  // of the levees, then the pipes, then the breaches
+  std::vector<float> speeds;                 // m/s at each gauge, if the problem records them
 };
 
 // What results hold beside their cells.
@@ -70,6 +71,8 @@ struct FinalCells {
   Values arrival_time;    // when it first reached `arrival_depth`, if it ever did
   Values greatest_speed;  // both absent unless the problem has a hazard
   Values greatest_hazard;
+  Values peak_time;  // each absent unless the problem records it
+  Values time_flooded;
 
   static constexpr std::array kPlanes{&FinalCells::bed,
                                       &FinalCells::depth,
@@ -80,7 +83,9 @@ struct FinalCells {
                                       &FinalCells::greatest_depth,
                                       &FinalCells::arrival_time,
                                       &FinalCells::greatest_speed,
-                                      &FinalCells::greatest_hazard};
+                                      &FinalCells::greatest_hazard,
+                                      &FinalCells::peak_time,
+                                      &FinalCells::time_flooded};
 
   const Window& window() const { return bed.window; }
   FinalCells part(const Window& cells) const;
@@ -116,9 +121,11 @@ class Blocks {
   Index across_;
 };
 
+inline constexpr std::size_t kMostSharedFiles = 9;
+
 // For each file that all blocks share: a block's bytes in it, and where those begin.
-using BlockSizes = std::array<std::uint32_t, 5>;
-using BlockPlace = std::array<std::uint64_t, 5>;
+using BlockSizes = std::array<std::uint32_t, kMostSharedFiles>;
+using BlockPlace = std::array<std::uint64_t, kMostSharedFiles>;
 
 struct PackedBlock {
   BlockSizes sizes{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/digest.hpp"
+#include "core/flood_times.hpp"
 #include "core/ledger.hpp"
 #include "core/reference.hpp"
 #include "core/requirements.hpp"
@@ -18,13 +19,14 @@ class Record {
       : problem_(&problem),
         meters_(std::make_shared<StructureMeters>(problem)),
         grid_(problem.grid()),
-        planes_(4 * grid_.size()) {
+        planes_(6 * grid_.size()) {
     read_earlier_peaks(problem, peaks(), hazard_peaks());
     after(start_of(problem), {}, model);
   }
 
   void after(const Tick& tick, const Volumes& moved, Reference& model) {
     const Water water = model.water();
+    record_times(*problem_, tick, water.depth, peaks(), grid_);
     for_each_cell(grid_, [&, peaks = peaks()](Index row, Index column) {
       float& greatest = *peaks.greatest_depth.at(row, column);
       const float depth = *water.depth.at(row, column);
@@ -51,7 +53,7 @@ class Record {
 
  private:
   Plane<float> plane(std::size_t number) { return {&planes_[number * grid_.size()], grid_}; }
-  Peaks peaks() { return {plane(0), plane(1)}; }
+  Peaks peaks() { return {plane(0), plane(1), plane(4), plane(5)}; }
   HazardPeaks hazard_peaks() { return {plane(2), plane(3)}; }
 
   const Problem* problem_;

@@ -47,11 +47,13 @@ struct Forced {
   std::array<Plane<float>, 2> kicks;
 };
 
-// Each cell's greatest depth so far, and the time at which it first reached the dry depth. Both
+// Each cell's greatest depth so far, and the time at which it first reached the arrival depth. All
 // start as zeros, so that cells which stay dry cost nothing to save.
 struct Peaks {
   Plane<float> greatest_depth;
   Plane<float> arrival_time;
+  Plane<float> peak_time;  // these two are absent unless the problem records them
+  Plane<float> time_flooded;
 };
 
 // The same for its speed and hazard, if the problem has one.

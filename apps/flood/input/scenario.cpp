@@ -19,6 +19,7 @@
 #include "input/statements.hpp"
 #include "input/structure_sections.hpp"
 #include "input/surge_sections.hpp"
+#include "input/wanted_results.hpp"
 
 namespace flood {
 namespace {
@@ -102,13 +103,14 @@ class Reader {
 
   void read_top(const std::filesystem::path& record) {
     attempt([&] {
-      top_.require_known(
-          {"terrain",       "manning",     "initial_level", "initial_depth", "initial_state",
-           "duration",      "start",       "time_zone",     "time_step",     "dry_depth",
-           "gauge_every",   "frame_every", "inflow",        "level",         "outflow",
-           "rain",          "gauge",       "line",          "infiltration",  "hazard",
-           "arrival_depth", "coriolis",    "wind",          "pressure",      "levee",
-           "weir",          "culvert",     "pump",          "breach"});
+      top_.require_known({"terrain",       "manning",   "initial_level", "initial_depth",
+                          "initial_state", "duration",  "start",         "time_zone",
+                          "time_step",     "dry_depth", "gauge_every",   "frame_every",
+                          "inflow",        "level",     "outflow",       "rain",
+                          "gauge",         "line",      "infiltration",  "hazard",
+                          "arrival_depth", "coriolis",  "wind",          "pressure",
+                          "levee",         "weir",      "culvert",       "pump",
+                          "breach",        "record",    "netcdf",        "normal_water"});
     });
     attempt([&] { read_terrain(); });
     attempt([&] { scenario_.start = start_of(top_); });
@@ -117,6 +119,9 @@ class Reader {
     attempt([&] { read_depths(); });
     if (top_.has("infiltration")) attempt([&] { read_infiltration(); });
     if (top_.has("hazard")) attempt([&] { read_hazard(); });
+    if (top_.has("record")) attempt([&] { problem_.records = records_of(top_); });
+    attempt([&] { scenario_.wants_netcdf = top_.flag("netcdf", false); });
+    if (top_.has("normal_water")) attempt([&] { scenario_.normal_water = depths("normal_water"); });
     const bool knows_start_time = !top_.has("initial_state") ||
                                   attempt([&] { read_initial_state(top_, terrain(), scenario_); });
     // With no duration, the series are still checked for all but their ends.
@@ -142,7 +147,7 @@ class Reader {
          });
     each("rain", {"box", "rate", "factor", "offset", "name"},
          [&](const Section& section) { read_rain(section); });
-    each("gauge", {"name", "x", "y"},
+    each("gauge", {"name", "x", "y", "warning_level"},
          [&](const Section& section) { problem_.gauges.push_back(gauge(section)); });
     each("line", {"name", "points"}, [&](const Section& section) {
       problem_.lines.push_back(line_along(section, terrain(), problem_));
@@ -249,10 +254,11 @@ class Reader {
       check_level(top_.number("initial_level"), top_.place("initial_level"));
       problem_.initial_level = static_cast<float>(top_.number("initial_level") - terrain().datum());
     }
-    if (top_.has("initial_depth")) {
-      problem_.initial_depth =
-          terrain().initial_depth(raster(top_, "initial_depth", Raster::Holds::kDepths));
-    }
+    if (top_.has("initial_depth")) problem_.initial_depth = depths("initial_depth");
+  }
+
+  Field depths(std::string_view key) {
+    return terrain().initial_depth(raster(top_, key, Raster::Holds::kDepths));
   }
 
   void read_depths() {
@@ -392,6 +398,10 @@ class Reader {
     const std::string name = claim_name(section, "gauge");
     const Window cell = point_cell(section, terrain());
     sites_.push_back({section.place(), {cell}});
+    if (section.has("warning_level")) {
+      check_level(section.number("warning_level"), section.place("warning_level"));
+      scenario_.warning_levels[problem_.gauges.size()] = section.number("warning_level");
+    }
     return {name, cell.top, cell.left};
   }
 

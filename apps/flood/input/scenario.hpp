@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 
 #include "core/problem.hpp"
@@ -22,6 +23,10 @@ struct Placement {
   double y(double row) const { return north - row * cell_height; }
   double column(double x) const { return (x - west) / cell_width; }
   double row(double y) const { return (north - y) / cell_height; }
+
+  std::vector<double> centres_of_columns(Index count) const;
+  std::vector<double> centres_of_rows(Index count) const;
+  std::string unit() const;  // as CF has it
 };
 
 // A problem, and what is needed to put its results back on the map.
@@ -34,6 +39,9 @@ struct Scenario {
   std::filesystem::path initial_state;       // empty if it has none
   std::vector<std::filesystem::path> files;  // that any of its texts may name
   bool wants_rasters = true;                 // among its results
+  bool wants_netcdf = false;
+  Field normal_water;                            // if set, the depths of what is no flood
+  std::map<std::size_t, double> warning_levels;  // real heights, by gauge
 
   // For a problem that lies nowhere: its south-west corner is the origin.
   static Scenario unplaced(Problem problem, std::string title) {

@@ -82,7 +82,18 @@ std::string Section::text(std::string_view key) const {
 }
 
 std::size_t Section::choice(std::string_view key, Keys words) const {
-  const std::string given = get(key).value_or("");
+  return to_choice(get(key), key, words);
+}
+
+std::vector<std::size_t> Section::choices(std::string_view key, Keys words) const {
+  if (!get(key).is_array()) return {choice(key, words)};
+  std::vector<std::size_t> chosen;
+  for (const toml::node& node : *get(key).as_array()) chosen.push_back(to_choice(node, key, words));
+  return chosen;
+}
+
+std::size_t Section::to_choice(const toml::node& node, std::string_view key, Keys words) const {
+  const std::string given = node.value_or("");
   const auto* const found = std::ranges::find(words, lower_case(given), lower_case);
   if (found == words.end()) {
     refuse(place(key), "{} must be \"{}\"{}", key, fmt::join(words, "\" or \""),

@@ -35,6 +35,7 @@ class Section {
   std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
   std::string text(std::string_view key) const;
   std::size_t choice(std::string_view key, Keys words) const;  // which of them, in any case
+  std::vector<std::size_t> choices(std::string_view key, Keys words) const;  // a list, or one
   bool flag(std::string_view key, bool if_left_out) const;
   std::string location(std::string_view key) const;  // a path
   std::string path(std::string_view key) const;      // of something that exists
@@ -51,6 +52,7 @@ class Section {
 
  private:
   const toml::node& get(std::string_view key) const;
+  std::size_t to_choice(const toml::node& node, std::string_view key, Keys words) const;
   double to_number(const toml::node& node, std::string_view key) const;
 
   const toml::table& table_;

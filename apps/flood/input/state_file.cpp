@@ -46,7 +46,15 @@ struct Attributes {
   Totals totals;
   std::optional<float> arrival_depth;  // 0.3.0 and earlier went by the dry depth
   std::string structures;
+  std::string times;
 };
+
+// The names of the times that it has beside the arrival's.
+std::string names_of(const Records& records) {
+  return fmt::format("{}{}{}", records.peak_time ? "peak_time" : "",
+                     records.peak_time && records.time_flooded ? " " : "",
+                     records.time_flooded ? "time_flooded" : "");
+}
 
 Attributes read_attributes(const std::filesystem::path& store) {
   polder::declare_input(store / ".zattrs");
@@ -60,6 +68,7 @@ Attributes read_attributes(const std::filesystem::path& store) {
     if (json.contains("arrival_depth"))
       attributes.arrival_depth = json.at("arrival_depth").get<float>();
     attributes.structures = json.value("structures", "");
+    attributes.times = json.value("record", "");
     const Json totals = Json::parse(json.at("totals").get<std::string>());
     for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
       volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
@@ -150,6 +159,8 @@ std::string describe_state(const Scenario& scenario, const Tables& tables) {
                   {"hazard", name_of(scenario.problem.hazard)},
                   {"arrival_depth", scenario.problem.arrival_depth},
                   {"totals", totals.dump()}};
+  if (const std::string names = names_of(scenario.problem.records); !names.empty())
+    attributes["record"] = names;
   if (!tables.nodes.empty()) attributes["structures"] = describe_nodes(scenario, tables.nodes);
   return attributes.dump();
 }
@@ -232,6 +243,14 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   problem.arrival_depth = kept_depth;
   problem.earlier.greatest_depth = layer("greatest_depth");
   problem.earlier.arrival_time = layer("arrival_time");
+  const auto recorded = [&](const char* name) {
+    if (earlier.times.find(name) != std::string::npos) return layer(name);
+    refuse(top.place("record"),
+           "the earlier run did not record {}. To count all peaks from this run's start, write {}",
+           name, afresh);
+  };
+  if (problem.records.peak_time) problem.earlier.peak_time = recorded("peak_time");
+  if (problem.records.time_flooded) problem.earlier.time_flooded = recorded("time_flooded");
   if (problem.hazard == Hazard::kNone) return;
   if (earlier.hazard != name_of(problem.hazard)) {
     refuse(top.place("hazard"),

@@ -24,6 +24,7 @@ struct Colour {
 
 inline constexpr Colour kInk = Colour::hex(0x1f2933);
 inline constexpr Colour kFaintInk = Colour::hex(0x66727f);
+inline constexpr Colour kAlarm = Colour::hex(0xc81e1e);
 inline constexpr Colour kPaper = Colour::hex(0xffffff);
 
 // In pixels from the top left.

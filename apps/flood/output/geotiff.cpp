@@ -18,7 +18,6 @@ using GdalBytes = std::unique_ptr<void, decltype(&VSIFree)>;
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int kDeflateLevel = 1;
 constexpr std::uint64_t kTileOffsetsTag = 324;
 constexpr std::uint64_t kTileByteCountsTag = 325;
 constexpr std::uint64_t kLongType = 4;
@@ -55,8 +54,8 @@ std::string empty_tiff(const fs::path& path, const Scenario& scenario, const Lay
   dataset->SetGeoTransform(transform.data());
   dataset->SetProjection(map.crs_wkt.c_str());
   GDALRasterBand* band = dataset->GetRasterBand(1);
-  band->SetDescription(layer.description);
-  band->SetUnitType(layer.unit);
+  band->SetDescription(layer.description.c_str());
+  band->SetUnitType(layer.unit.c_str());
   band->SetNoDataValue(kNoData);
   dataset.reset();
   if (!errors.first().empty()) cannot_write(path, errors.first());
@@ -128,12 +127,7 @@ std::string pack_tile(const Plane<const float>& values) {
     std::transform(bytes.begin() + 1, bytes.end(), bytes.begin(), &differences[row * kRowBytes],
                    std::minus());
   }
-  std::size_t size = 0;
-  const GdalBytes packed(
-      CPLZLibDeflate(differences.data(), differences.size(), kDeflateLevel, nullptr, 0, &size),
-      VSIFree);
-  if (!packed) throw std::bad_alloc();
-  return {static_cast<const char*>(packed.get()), size};
+  return deflated(differences);
 }
 
 // Each tile has two numbers in GDAL's empty index, and two in ours.

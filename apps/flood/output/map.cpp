@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "output/relief.hpp"
+#include "output/axes.hpp"
 
 namespace flood {
 namespace {
@@ -15,67 +15,48 @@ constexpr double kLongestMap = 1400;
 constexpr double kTallestMap = 1000;
 constexpr double kNarrowestContent = 800;
 constexpr double kKeyHeight = 120;
-constexpr double kChartHeight = 200;
+constexpr double kChartHeight = 230;
+constexpr double kChartGap = 75;
 constexpr std::size_t kMostNamedGauges = 40;
 
-constexpr std::array kGaugeColours{Colour::hex(0xd55e00), Colour::hex(0x8e3b9c),
-                                   Colour::hex(0x00875f), Colour::hex(0xe0a100),
-                                   Colour::hex(0xd6407a), Colour::hex(0x7a5230)};
+constexpr std::array<Colour, kChartedGauges> kGaugeColours{
+    Colour::hex(0xd55e00), Colour::hex(0x8e3b9c), Colour::hex(0x00875f),
+    Colour::hex(0xe0a100), Colour::hex(0xd6407a), Colour::hex(0x7a5230)};
 
-// The largest of 1, 2 or 5 times a power of ten that is at most `limit`.
-double round_step(double limit) {
-  const double power = std::pow(10, std::floor(std::log10(limit)));
-  return power * (limit >= 5 * power ? 5 : limit >= 2 * power ? 2 : 1);
-}
-
-// Round values from `low` to `high`, at least `gap` apart.
-std::vector<double> ticks(double low, double high, double gap) {
-  const double step = round_step(2.5 * gap);
-  std::vector<double> values;
-  for (auto tick = static_cast<Index>(std::ceil(low / step));
-       static_cast<double>(tick) * step <= high; ++tick) {
-    values.push_back(static_cast<double>(tick) * step);
-  }
-  return values;
-}
-
-std::string label(double value) { return fmt::format("{:.10g}", value); }
-
-struct TimeUnit {
-  double seconds;
-  const char* name;
-};
-
-TimeUnit time_unit(double duration) {
-  if (duration >= 7200) return {3600, "h"};
-  return duration >= 300 ? TimeUnit{60, "min"} : TimeUnit{1, "s"};
-}
+// In metres. The same for every forecast, so that two maps can be compared.
+constexpr std::array kDepthClasses{ColourClass{kLeastShownDepth, Colour::hex(0xc4e8f5)},
+                                   ColourClass{0.1F, Colour::hex(0x92d0ee)},
+                                   ColourClass{0.25F, Colour::hex(0x5db3e4)},
+                                   ColourClass{0.5F, Colour::hex(0x328fd4)},
+                                   ColourClass{1, Colour::hex(0x1c68ba)},
+                                   ColourClass{2, Colour::hex(0x154596)},
+                                   ColourClass{4, Colour::hex(0x132768)}};
 
 class Page {
  public:
-  Page(const Scenario& scenario, const Tables& tables)
+  Page(const Scenario& scenario, const MapContent& content)
       : scenario_(scenario),
         problem_(scenario.problem),
-        reports_(tables.reports),
-        end_time_(tables.time),
+        content_(content),
         cell_pixels_(std::min(kLongestMap / columns(), kTallestMap / rows())),
         content_width_(std::max(std::ceil(columns() * cell_pixels_), kNarrowestContent)),
         map_{std::floor(kMargin + (content_width_ - columns() * cell_pixels_) / 2), kHeadHeight,
              std::ceil(columns() * cell_pixels_), std::ceil(rows() * cell_pixels_)},
-        chart_{kMargin, map_.bottom() + kKeyHeight + 40, content_width_ - 200, kChartHeight},
         canvas_(static_cast<int>(content_width_ + 1.5 * kMargin),
-                static_cast<int>(has_chart() ? chart_.bottom() + 50 : map_.bottom() + kKeyHeight)) {
-  }
+                static_cast<int>(content.charts.empty()
+                                     ? map_.bottom() + kKeyHeight
+                                     : chart(content.charts.size() - 1).bottom() + 20)) {}
 
-  std::string draw(const Overview& overview) {
-    draw_heading(overview);
-    canvas_.picture(map_, paint_relief(overview, problem_.cell_size),
-                    cell_pixels_ * static_cast<double>(overview.cells_per_patch()));
+  std::string draw() {
+    draw_heading();
+    canvas_.picture(map_, paint_relief(content_.overview, problem_.cell_size, content_.classes),
+                    cell_pixels_ * static_cast<double>(content_.overview.cells_per_patch()));
     draw_coordinates();
+    draw_structures();
     draw_gauges();
     draw_key();
     draw_scale_bar();
-    if (has_chart()) draw_chart();
+    if (!content_.charts.empty()) draw_charts();
     return canvas_.png();
   }
 
@@ -83,23 +64,29 @@ class Page {
   double rows() const { return static_cast<double>(problem_.rows); }
   double columns() const { return static_cast<double>(problem_.columns); }
   double pixel_metres() const { return problem_.cell_size / cell_pixels_; }
-  bool has_chart() const { return !problem_.gauges.empty() && reports_.size() > 2; }
 
-  void draw_heading(const Overview& overview) {
-    const double area =
-        static_cast<double>(overview.flooded_cells()) * problem_.cell_size * problem_.cell_size;
-    const TimeUnit unit = time_unit(end_time_);
-    const std::string end =
-        scenario_.start ? moment_text(end_time_, scenario_.start)
-                        : label(std::round(10 * end_time_ / unit.seconds) / 10) + " " + unit.name;
+  // Three in a row, but four make two rows of two.
+  Frame chart(std::size_t number) const {
+    const std::size_t count = content_.charts.size();
+    const std::size_t across = count == 4 ? 2 : std::min<std::size_t>(count, 3);
+    const std::size_t row = number / across;
+    const double pitch = std::floor((content_width_ + kChartGap) / static_cast<double>(across));
+    return {kMargin + pitch * static_cast<double>(number % across),
+            map_.bottom() + kKeyHeight + 45 + (kChartHeight + 15) * static_cast<double>(row),
+            pitch - kChartGap, kChartHeight};
+  }
+
+  void draw_heading() {
+    const double area = static_cast<double>(content_.overview.flooded_cells()) *
+                        problem_.cell_size * problem_.cell_size;
+    const std::string end = scenario_.start ? moment_text(content_.time, scenario_.start)
+                                            : brief_moment(content_.time, content_.time, {});
     canvas_.text({kMargin, 54}, scenario_.title, {.size = 28, .colour = kInk, .bold = true});
     canvas_.text({kMargin, 86},
-                 fmt::format("Greatest depth up to {}  ·  {} under water  ·  {} × {} cells of "
-                             "{:.3g} m",
-                             end,
+                 fmt::format("{} up to {}  ·  {} of land {}", content_.subject, end,
                              area >= 1e5 ? fmt::format("{:.2f} km²", area / 1e6)
                                          : fmt::format("{:.0f} m²", area),
-                             problem_.columns, problem_.rows, problem_.cell_size),
+                             content_.verdict),
                  {.size = 17});
   }
 
@@ -107,42 +94,77 @@ class Page {
     const Placement& place = scenario_.placement;
     const double gap = 110 * pixel_metres() / place.metres_per_unit;
     canvas_.outline(map_, kFaintInk);
-    for (const double east : ticks(place.west, place.x(columns()), gap)) {
+    for (const auto& [east, label] : marks(place.west, place.x(columns()), gap)) {
       const double x = map_.left + place.column(east) * cell_pixels_;
       canvas_.fill({std::round(x), map_.bottom(), 1, 6}, kFaintInk);
-      canvas_.text({x, map_.bottom() + 22}, label(east), {.size = 13, .anchor = 0.5});
+      canvas_.text({x, map_.bottom() + 22}, label, {.size = 13, .anchor = 0.5});
     }
-    for (const double north : ticks(place.y(rows()), place.north, gap)) {
+    for (const auto& [north, label] : marks(place.y(rows()), place.north, gap)) {
       const double y = map_.top + place.row(north) * cell_pixels_;
       canvas_.fill({map_.left - 6, std::round(y), 6, 1}, kFaintInk);
-      canvas_.text({map_.left - 10, y + 5}, label(north), {.size = 13, .anchor = 1});
+      canvas_.text({map_.left - 10, y + 5}, label, {.size = 13, .anchor = 1});
     }
+  }
+
+  Point corner_of(Index row, Index column) const {
+    return {map_.left + static_cast<double>(column) * cell_pixels_,
+            map_.top + static_cast<double>(row) * cell_pixels_};
+  }
+
+  Point middle_of(const Window& cells) const {
+    const Point first = corner_of(cells.top, cells.left);
+    const Point last = corner_of(cells.bottom, cells.right);
+    return {(first.x + last.x) / 2, (first.y + last.y) / 2};
+  }
+
+  void draw_structures() {
+    for (const Levee& levee : problem_.levees) {
+      for (const Crest& crest : levee.crests) {
+        const CellFace& face = crest.face;
+        canvas_.line(std::array{corner_of(face.next_row(), face.next_column()),
+                                corner_of(face.row + 1, face.column + 1)},
+                     kInk, 2);
+      }
+    }
+    for (const auto& [cells, label] : content_.breaches) {
+      const Point at = middle_of(cells);
+      for (const double rise : {-8, 8})
+        canvas_.line(std::array{Point{at.x - 8, at.y - rise}, Point{at.x + 8, at.y + rise}}, kAlarm,
+                     4);
+      draw_name({at.x, at.y + 27}, label, kAlarm);
+    }
+  }
+
+  // The anchor slides with the position, which keeps the name on the map.
+  void draw_name(const Point& at, const std::string& name, const Colour& colour) {
+    const double anchor = (at.x - map_.left) / map_.width;
+    canvas_.text(at, name,
+                 {.size = 15, .colour = colour, .anchor = anchor, .bold = true, .halo = true});
   }
 
   void draw_gauges() {
     for (std::size_t index = 0; index < problem_.gauges.size(); ++index) {
       const Gauge& gauge = problem_.gauges[index];
-      const Point at{map_.left + (static_cast<double>(gauge.column) + 0.5) * cell_pixels_,
-                     map_.top + (static_cast<double>(gauge.row) + 0.5) * cell_pixels_};
+      const Point at = middle_of({gauge.row, gauge.column, gauge.row + 1, gauge.column + 1});
       canvas_.dot(at, index < kGaugeColours.size() ? kGaugeColours[index] : kInk);
-      if (problem_.gauges.size() > kMostNamedGauges) continue;
-      // The anchor slides with the position, which keeps the name on the map.
-      const double anchor = (at.x - map_.left) / map_.width;
-      canvas_.text({at.x, at.y - 13}, gauge.name,
-                   {.size = 15, .colour = kInk, .anchor = anchor, .bold = true, .halo = true});
+      if (problem_.gauges.size() <= kMostNamedGauges)
+        draw_name({at.x, at.y - 13}, gauge.name, kInk);
     }
   }
 
   void draw_key() {
-    constexpr double kSwatchWidth = 62;
+    constexpr double kSwatchWidth = 50;
     Frame swatch{kMargin, map_.bottom() + 70, kSwatchWidth, 14};
-    canvas_.text({swatch.left, swatch.top - 9}, "Depth (m)", {.colour = kInk, .bold = true});
-    for (const DepthClass& depth : kDepthClasses) {
-      canvas_.fill(swatch, depth.colour);
-      canvas_.text({swatch.left, swatch.bottom() + 18}, fmt::format("{}", depth.from),
-                   {.anchor = 0.5});
+    canvas_.text({swatch.left, swatch.top - 9}, content_.key_title, {.colour = kInk, .bold = true});
+    for (const auto& [from, colour] : content_.classes) {
+      canvas_.fill(swatch, colour);
+      canvas_.text({swatch.left, swatch.bottom() + 18}, fmt::format("{}", from), {.anchor = 0.5});
       swatch.left += kSwatchWidth;
     }
+    swatch.left += 40;
+    canvas_.fill(swatch, kNormalWaterColour);
+    canvas_.text({swatch.left + kSwatchWidth / 2, swatch.bottom() + 18}, "normally water",
+                 {.anchor = 0.5});
   }
 
   void draw_scale_bar() {
@@ -151,68 +173,70 @@ class Page {
     const Frame bar{kMargin + content_width_ - width, map_.bottom() + 76, width, 6};
     canvas_.fill({bar.left, bar.top, width / 2, bar.height}, kInk);
     canvas_.outline(bar, kInk);
-    canvas_.text({bar.right(), bar.top - 15}, "North is up", {.anchor = 1});
-    canvas_.text({bar.left, bar.bottom() + 20}, "0");
-    canvas_.text({bar.right(), bar.bottom() + 20},
-                 metres >= 1000 ? label(metres / 1000) + " km" : label(metres) + " m",
+    canvas_.text({bar.right(), bar.top - 15},
+                 fmt::format("{} × {} cells of {:.3g} m. North is up", problem_.columns,
+                             problem_.rows, problem_.cell_size),
                  {.anchor = 1});
+    canvas_.text({bar.left, bar.bottom() + 20}, "0");
+    canvas_.text(
+        {bar.right(), bar.bottom() + 20},
+        metres >= 1000 ? fmt::format("{:g} km", metres / 1000) : fmt::format("{:g} m", metres),
+        {.anchor = 1});
   }
 
-  void draw_chart() {
-    const std::size_t shown = std::min(problem_.gauges.size(), kGaugeColours.size());
-    double deepest = kLeastShownDepth;
-    for (const Report& report : reports_) {
-      for (std::size_t gauge = 0; gauge < shown; ++gauge) {
-        deepest = std::max(deepest, 1.05 * report.gauges[gauge].depth);
-      }
-    }
-    const auto at = [&](double time, double depth) {
-      const double share = (time - problem_.start_time) / (end_time_ - problem_.start_time);
-      return Point{chart_.left + chart_.width * share,
-                   chart_.bottom() - chart_.height * depth / deepest};
-    };
-
-    canvas_.text({chart_.left, chart_.top - 12}, "Depth at the gauges (m)",
+  void draw_charts() {
+    canvas_.text({kMargin, chart(0).top - 14},
+                 fmt::format("Water level at the gauges (m){}",
+                             scenario_.start ? ", by the time in UTC" : ""),
                  {.colour = kInk, .bold = true});
-    for (const double depth : ticks(0, deepest, deepest / 7)) {
-      const double y = std::round(at(0, depth).y);
-      canvas_.fill({chart_.left, y, chart_.width, 1}, kPaper.towards(kFaintInk, 0.22));
-      canvas_.text({chart_.left - 10, y + 5}, label(depth), {.anchor = 1});
-    }
-    const TimeUnit unit = time_unit(end_time_);
-    const double start = problem_.start_time / unit.seconds;
-    const double end = end_time_ / unit.seconds;
-    for (const double time : ticks(start, end, (end - start) / 9)) {
-      canvas_.text({at(time * unit.seconds, 0).x, chart_.bottom() + 24},
-                   fmt::format("{} {}", label(time), unit.name), {.anchor = 0.5});
-    }
-    for (std::size_t gauge = 0; gauge < shown; ++gauge) {
-      std::vector<Point> points;
-      for (const Report& report : reports_) {
-        points.push_back(at(report.time, report.gauges[gauge].depth));
-      }
-      canvas_.line(points, kGaugeColours[gauge], 2.5);
-      const Point entry{chart_.right() + 30, chart_.top + 12 + 26 * static_cast<double>(gauge)};
-      canvas_.dot(entry, kGaugeColours[gauge]);
-      canvas_.text({entry.x + 14, entry.y + 5}, problem_.gauges[gauge].name, {.colour = kInk});
-    }
+    for (std::size_t gauge = 0; gauge < content_.charts.size(); ++gauge)
+      draw_level_chart(canvas_, chart(gauge), scenario_, gauge, content_.charts[gauge],
+                       kGaugeColours[gauge]);
   }
 
   const Scenario& scenario_;
   const Problem& problem_;
-  std::span<const Report> reports_;
-  double end_time_;
+  const MapContent& content_;
   double cell_pixels_;
   double content_width_;
   Frame map_;
-  Frame chart_;
   Canvas canvas_;
 };
 
+std::vector<std::pair<Window, std::string>> opened_breaches(const Scenario& scenario,
+                                                            const Tables& tables) {
+  const std::vector<Breach>& breaches = scenario.problem.breaches;
+  std::vector<std::pair<Window, std::string>> opened;
+  for (std::size_t number = 0; number < breaches.size(); ++number) {
+    const auto readings = std::span(tables.reports.back().structures).last(breaches.size());
+    if (const std::optional<double> time = readings[number].opened)
+      opened.emplace_back(breaches[number].cells,
+                          "breach at " + brief_moment(*time, tables.time, scenario.start));
+  }
+  return opened;
+}
+
 }  // namespace
 
+std::string draw_map(const Scenario& scenario, const MapContent& content) {
+  return Page(scenario, content).draw();
+}
+
 std::string draw_map(const Scenario& scenario, const Overview& overview, const Tables& tables) {
-  return Page(scenario, tables).draw(overview);
+  const bool has_charts = tables.reports.size() > 2;
+  std::vector<GaugeLevels> charts(
+      has_charts ? std::min(scenario.problem.gauges.size(), kChartedGauges) : 0,
+      {.stays_dry = true});
+  for (const Report& report : tables.reports) {
+    for (std::size_t gauge = 0; gauge < charts.size(); ++gauge) {
+      charts[gauge].times.push_back(report.time);
+      charts[gauge].levels.push_back(report.gauges[gauge].level + scenario.datum);
+      charts[gauge].stays_dry &= report.gauges[gauge].depth < kLeastShownDepth;
+    }
+  }
+  return draw_map(scenario,
+                  {overview, tables.time, "Greatest depth", "flooded", "Depth on land (m)",
+                   kDepthClasses, std::move(charts), opened_breaches(scenario, tables)});
 }
 
 }  // namespace flood

@@ -21,12 +21,14 @@ Window Overview::patches_of(const Window& cells) const {
           divide_up(cells.bottom, cells_per_patch_), divide_up(cells.right, cells_per_patch_)};
 }
 
-void Overview::add(const FinalCells& cells) {
+void Overview::add(const Plane<const float>& bed, const Plane<const float>& values,
+                   std::span<const float> normal_water, float least, float counted) {
   const Plane<Patch> patches{patches_.data(), window_};
-  const Window window = cells.window();
+  const Window window = bed.window;
   for (Index row = window.top; row < window.bottom; ++row) {
-    const float* const beds = cells.bed.at(row, window.left);
-    const float* const depths = cells.greatest_depth.at(row, window.left);
+    const float* const beds = bed.at(row, window.left);
+    const float* const in_row = values.at(row, window.left);
+    const float* const is_normal = &normal_water[(row - window.top) * window.columns()];
     Patch* next = patches.at(row / cells_per_patch_, window.left / cells_per_patch_);
     Index end = -(window.left % cells_per_patch_);
     for (Index at = 0; at < window.columns(); ++next) {
@@ -36,8 +38,11 @@ void Overview::add(const FinalCells& cells) {
         if (beds[at] == kWall) continue;
         patch.bed_sum += beds[at];
         ++patch.ground_cells;
-        patch.depth = std::max(patch.depth, depths[at]);
-        flooded_cells_ += depths[at] >= kLeastShownDepth ? 1 : 0;
+        const float value = is_normal[at] != 0    ? kNormalWater
+                            : in_row[at] >= least ? in_row[at]
+                                                  : 0;
+        patch.value = std::max(patch.value, value);
+        flooded_cells_ += value >= counted ? 1 : 0;
       }
       *next = patch;
     }
@@ -64,7 +69,7 @@ void Overview::add(const Window& cells, std::string_view bytes) {
       const Patch part = take(Patch());
       Patch& patch = *patches.at(row, column);
       patch = {patch.bed_sum + part.bed_sum, patch.ground_cells + part.ground_cells,
-               std::max(patch.depth, part.depth)};
+               std::max(patch.value, part.value)};
     }
   }
 }

@@ -1,22 +1,28 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "core/results.hpp"
 
 namespace flood {
 
-// The ground and the greatest depth of a grid, shrunk to at most kLongestSide patches a side.
+// The ground of a grid and a value, such as the greatest depth, shrunk to at most kLongestSide
+// patches a side.
 class Overview {
  public:
   static constexpr Index kLongestSide = 1400;
+
+  static constexpr float kNormalWater = std::numeric_limits<float>::min();
 
   // A square of cells.
   struct Patch {
     double bed_sum = 0;
     std::int32_t ground_cells = 0;
-    float depth = 0;  // the greatest, so that a narrow river does not fade away
+    // The greatest on land, so that a narrow flood does not fade away, or else kNormalWater if
+    // there is any.
+    float value = 0;
 
     bool has_ground() const { return ground_cells > 0; }
     double bed() const { return bed_sum / static_cast<double>(ground_cells); }
@@ -25,7 +31,10 @@ class Overview {
   // Of the patches that hold `cells`.
   Overview(const Window& grid, const Window& cells);
 
-  void add(const FinalCells& cells);
+  // Land with a value below `least` has none, and from `counted` on it is flooded. `normal_water`
+  // is row by row for the bed's window, and 0 on land.
+  void add(const Plane<const float>& bed, const Plane<const float>& values,
+           std::span<const float> normal_water, float least, float counted);
 
   // An overview of a part goes into one of the whole as bytes. Sums depend on the order of the
   // parts.
@@ -38,7 +47,6 @@ class Overview {
     return *Plane<const Patch>{patches_.data(), window_}.at(row, column);
   }
 
-  // Cells that were ever at least kLeastShownDepth deep.
   Index flooded_cells() const { return flooded_cells_; }
 
  private:

@@ -32,7 +32,8 @@ void for_each_with_ground(const Overview& overview, Visit visit) {
 
 }  // namespace
 
-Picture paint_relief(const Overview& overview, double cell_size) {
+Picture paint_relief(const Overview& overview, double cell_size,
+                     std::span<const ColourClass> classes) {
   const Window& window = overview.window();
   const double patch_metres = cell_size * static_cast<double>(overview.cells_per_patch());
 
@@ -53,10 +54,12 @@ Picture paint_relief(const Overview& overview, double cell_size) {
     const double height = (patch.bed() - lowest) / std::max(highest - lowest, 1.0);
     Colour colour = kLowland.towards(kUpland, std::sqrt(height));
     double light = std::tanh(slope_to_light(overview, row, column, patch_metres) / steep);
-    for (const DepthClass& depth : kDepthClasses) {
-      if (patch.depth >= depth.from) colour = depth.colour;
+    if (patch.value > 0) colour = classes.front().colour;
+    for (const ColourClass& one : classes) {
+      if (patch.value >= one.from) colour = one.colour;
     }
-    if (patch.depth >= kLeastShownDepth) light /= 4;
+    if (patch.value == Overview::kNormalWater) colour = kNormalWaterColour;
+    if (patch.value > 0) light /= 4;
     picture.pixels[row * window.right + column] =
         light > 0 ? colour.towards(kPaper, 0.7 * light) : colour.towards(kShadow, -0.55 * light);
   });

@@ -7,50 +7,27 @@
 #include "input/state_file.hpp"
 #include "output/geotiff.hpp"
 #include "output/job_mark.hpp"
+#include "output/layers.hpp"
 #include "output/map.hpp"
+#include "output/netcdf_file.hpp"
+#include "output/netcdf_frames.hpp"
+#include "output/normal_water.hpp"
 #include "output/overview.hpp"
 #include "output/staging.hpp"
 #include "output/tables.hpp"
 #include "output/zarr_store.hpp"
 
-// A block's body has two parts for each layer, each after its size: its Zarr chunk, and then its
-// TIFF tiles. The state has the same chunks, and those of its flows and its ground, which come
-// last. The summary has the sizes of those tiles, and then its part of the overview.
+// A block's body has parts, each after its size: a Zarr chunk for each layer of either store, and
+// then its tiles for each file that all blocks share. The summary has the sizes of those tiles, and
+// then its part of the overview.
 
 namespace flood {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<Layer> layers_of(const Problem& problem) {
-  std::vector<Layer> layers{
-      {"final_depth", "Depth at the end", "m", &FinalCells::depth},
-      {"greatest_depth", "Greatest depth", "m", &FinalCells::greatest_depth},
-      {"arrival_time", "Time at which the water arrived", "s", &FinalCells::arrival_time}};
-  if (problem.hazard == Hazard::kNone) return layers;
-  const bool is_rating = problem.hazard == Hazard::kRating;
-  layers.push_back({"greatest_speed", "Greatest speed", "m/s", &FinalCells::greatest_speed});
-  layers.push_back({"greatest_hazard",
-                    is_rating ? "Greatest hazard rating" : "Greatest depth times speed",
-                    is_rating ? "1" : "m2/s", &FinalCells::greatest_hazard});
-  return layers;
-}
-
-// None if no state is written. A made-up forecast has no scenario that could go on from one.
-std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
-  if (stage == Stage::kSoFar || problem.feeds.empty()) return {};
-  std::vector<Layer> layers = layers_of(problem);
-  layers.front().name = "depth";
-  layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCells::east});
-  layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCells::south});
-  layers.push_back(
-      {"east_velocity", "Velocity at the east face", "m/s", &FinalCells::east_velocity});
-  layers.push_back(
-      {"south_velocity", "Velocity at the south face", "m/s", &FinalCells::south_velocity});
-  layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCells::bed});
-  return layers;
-}
-
+constexpr const char* kNetcdfResults = "results.nc";
+constexpr const char* kNetcdfFrames = "frames.nc";
 constexpr const char* kStore = "results.zarr";
 constexpr const char* kAsideFolder = "previous_forecast";
 constexpr const char* kAsideMark = ".polder-skip-previous_forecast";  // for `polder run --collect`
@@ -60,38 +37,6 @@ constexpr const char* kAsideMark = ".polder-skip-previous_forecast";  // for `po
 std::uint64_t to_next_page(std::uint64_t offset) {
   constexpr std::uint64_t kPageBytes = 4096;
   return (offset + kPageBytes - 1) / kPageBytes * kPageBytes;
-}
-
-std::vector<Window> tiles_of(const Window& block) {
-  std::vector<Window> tiles;
-  for (Index top = block.top; top < block.bottom; top += kTileSide) {
-    for (Index left = block.left; left < block.right; left += kTileSide) {
-      tiles.push_back({top, left, top + kTileSide, left + kTileSide});
-    }
-  }
-  return tiles;
-}
-
-void copy_layer(const FinalCells& cells, const Layer& layer, const Scenario& scenario,
-                const Plane<float>& values) {
-  const float least_depth =
-      layer.member == &FinalCells::arrival_time ? scenario.problem.arrival_depth : 0;
-  const float datum = layer.member == &FinalCells::bed ? static_cast<float>(scenario.datum) : 0;
-  const auto [top, left, bottom, right] = cells.window();
-  for (Index row = top; row < bottom; ++row) {
-    const float* const beds = cells.bed.at(row, left);
-    const float* const peaks = cells.greatest_depth.at(row, left);
-    const float* const from = (cells.*layer.member).at(row, left);
-    float* const to = values.at(row, left);
-    // Two loops, as the compiler makes no vectors of a sum under a condition.
-    for (Index at = 0; at < right - left; ++at) to[at] = from[at] + datum;
-    for (Index at = 0; at < right - left; ++at) {
-      const float value = to[at];
-      const bool is_wall = beds[at] == kWall;
-      const bool is_unreached = peaks[at] < least_depth;
-      to[at] = is_wall || is_unreached ? kNoData : value;
-    }
-  }
 }
 
 std::string bytes_of(std::uint32_t size) {
@@ -114,6 +59,17 @@ std::string joined(std::span<const std::string> parts) {
   return body;
 }
 
+// The rasters that any forecast may have left there. A netCDF file is one only if the model wrote
+// it, since users make their own from the stores.
+std::vector<std::string> raster_names(const fs::path& folder) {
+  std::vector<std::string> names;
+  for (const Layer& layer : all_layers()) names.push_back(layer.name + ".tif");
+  for (const char* name : {kNetcdfResults, kNetcdfFrames}) {
+    if (is_netcdf_of_a_forecast(folder / name)) names.emplace_back(name);
+  }
+  return names;
+}
+
 // What a set of results holds, and whose it is.
 class Contents {
  public:
@@ -121,14 +77,34 @@ class Contents {
       : scenario_(scenario), blocks_(scenario.problem.grid()), stage_(stage), job_(job) {
     if (!scenario.wants_rasters) return;
     layers_ = layers_of(scenario.problem);
-    state_layers_ = state_layers_of(scenario.problem, stage);
+    // A made-up forecast has no scenario that could go on from a state.
+    if (stage == Stage::kFinal && !scenario.problem.feeds.empty())
+      state_layers_ = state_layers_of(scenario.problem);
+    if (scenario.wants_netcdf) netcdf_.emplace(scenario, layers_);
+    packed_layers_ = layers_;
+    for (const Layer& layer : state_layers_) {
+      if (chunk_of(layer) == packed_layers_.size()) packed_layers_.push_back(layer);
+    }
   }
 
  protected:
+  // Its place among the parts of a body.
+  std::size_t chunk_of(const Layer& layer) const {
+    const auto is_alike = [&](const Layer& other) {
+      return other.member == layer.member && other.kind == layer.kind;
+    };
+    return std::ranges::find_if(packed_layers_, is_alike) - packed_layers_.begin();
+  }
+
+  // A GeoTIFF for each layer, and then any netCDF file, which has all layers.
+  std::size_t shared_files() const { return layers_.size() + (netcdf_ ? 1 : 0); }
+
   const Scenario& scenario_;
   Blocks blocks_;
   std::vector<Layer> layers_;
   std::vector<Layer> state_layers_;
+  std::vector<Layer> packed_layers_;  // those of both, each once
+  std::optional<NetcdfFile> netcdf_;
   Stage stage_;
   std::optional<std::uint64_t> job_;
 };
@@ -141,8 +117,7 @@ class DraftFiles final : public Draft, Contents {
   // Writers make no folders, so none can bring back a draft that has been published.
   void begin() const override {
     staging_.create([&](const fs::path& folder) {
-      for (const auto& [store, layers] :
-           {std::pair(kStore, &layers_), {kStateStore, &state_layers_}}) {
+      for (const auto& [store, layers] : stores()) {
         if (layers->empty()) continue;
         for (const char* axis : {"x", "y"}) prepare_folder(folder / store / axis);
         if (!scenario_.placement.crs_wkt.empty()) prepare_folder(folder / store / kCrsArray);
@@ -165,23 +140,20 @@ class DraftFiles final : public Draft, Contents {
   }
 
   void write_block(Index block, const BlockPlace& place, std::string_view body) const override {
-    const auto take = [&] {
+    std::vector<std::string_view> parts;
+    while (!body.empty()) {
       const std::uint32_t size = take_size(body);
-      return std::exchange(body, body.substr(size)).substr(0, size);
-    };
-    const auto write_chunk = [&](const char* store, const Layer& layer, std::string_view bytes) {
-      unsynced_.write(
-          staging_.path() / store / chunk_name(layer, blocks_.window(block), blocks_.side()),
-          bytes);
-    };
-    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      const std::string_view chunk = take();
-      write_chunk(kStore, layers_[layer], chunk);
-      if (!state_layers_.empty()) write_chunk(kStateStore, state_layers_[layer], chunk);
-      unsynced_.write(tiff_path(layer), take(), place[layer]);
+      parts.push_back(std::exchange(body, body.substr(size)).substr(0, size));
     }
-    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer)
-      write_chunk(kStateStore, state_layers_[layer], take());
+    for (const auto& [store, layers] : stores()) {
+      for (const Layer& layer : *layers) {
+        unsynced_.write(
+            staging_.path() / store / chunk_name(layer, blocks_.window(block), blocks_.side()),
+            parts[chunk_of(layer)]);
+      }
+    }
+    for (std::size_t file = 0; file < shared_files(); ++file)
+      unsynced_.write(shared_path(file), parts[packed_layers_.size() + file], place[file]);
   }
 
   void write_rest(const Tables& tables, std::span<const BlockPlace> places,
@@ -199,9 +171,15 @@ class DraftFiles final : public Draft, Contents {
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      write_header(tiff_path(layer), scenario_, layers_[layer],
-                   take_tile_places(layer, places, unread));
+      write_header(shared_path(layer), scenario_, layers_[layer],
+                   take_tile_places(layer, 1, places, unread));
     }
+    if (const std::size_t file = layers_.size(); netcdf_) {
+      netcdf_->write_header(shared_path(file),
+                            take_tile_places(file, layers_.size(), places, unread), tables.time);
+    }
+    if (has_netcdf_frames())
+      write_netcdf_frames(scenario_, folder.parent_path() / "frames.zarr", folder / kNetcdfFrames);
     Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
     for (Index block = 0; block < blocks_.count(); ++block) {
       overview.add(blocks_.window(block), unread[block]);
@@ -216,20 +194,31 @@ class DraftFiles final : public Draft, Contents {
   }
 
  private:
-  fs::path tiff_path(std::size_t layer) const {
-    return (staging_.path() / layers_[layer].name).concat(".tif");
+  std::array<std::pair<const char*, const std::vector<Layer>*>, 2> stores() const {
+    return {{{kStore, &layers_}, {kStateStore, &state_layers_}}};
   }
 
-  std::vector<TilePlace> take_tile_places(std::size_t layer, std::span<const BlockPlace> blocks,
+  bool has_netcdf_frames() const {
+    return scenario_.wants_netcdf && stage_ == Stage::kFinal && scenario_.problem.frame_every > 0;
+  }
+
+  fs::path shared_path(std::size_t file) const {
+    return staging_.path() / (file < layers_.size() ? layers_[file].name + ".tif" : kNetcdfResults);
+  }
+
+  std::vector<TilePlace> take_tile_places(std::size_t file, std::size_t layers,
+                                          std::span<const BlockPlace> blocks,
                                           std::span<std::string_view> summaries) const {
-    const Index across = tiles_along(scenario_.problem.columns);
-    std::vector<TilePlace> places(tiles_along(scenario_.problem.rows) * across);
+    const Window grid = scenario_.problem.grid();
+    std::vector<TilePlace> places(layers * tile_count(grid));
     for (Index block = 0; block < blocks_.count(); ++block) {
-      std::uint64_t offset = blocks[block][layer];
-      for (const Window& tile : tiles_of(blocks_.window(block))) {
-        const std::uint32_t size = take_size(summaries[block]);
-        places[tile.top / kTileSide * across + tile.left / kTileSide] = {offset, size};
-        offset += size;
+      std::uint64_t offset = blocks[block][file];
+      for (std::size_t layer = 0; layer < layers; ++layer) {
+        for (const Window& tile : squares_of(blocks_.window(block))) {
+          const std::uint32_t size = take_size(summaries[block]);
+          places[layer * tile_count(grid) + tile_number(tile, grid)] = {offset, size};
+          offset += size;
+        }
       }
     }
     return places;
@@ -247,10 +236,15 @@ class DraftFiles final : public Draft, Contents {
     if (!mark || !job_ || !is_mark_of_job(*mark, *job_) ||
         std::ranges::none_of(scenario_.problem.feeds, is_live))
       mark_folder(folder, std::nullopt);
+    if (scenario_.warning_levels.empty()) fs::remove(folder / "warnings.csv");
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.structure_count() == 0) fs::remove(folder / "structures.csv");
-    if (scenario_.problem.hazard != Hazard::kNone) return;
-    for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
+    std::vector<std::string> unasked = raster_names(folder);
+    for (const Layer& layer : layers_of(scenario_.problem))
+      std::erase(unasked, layer.name + ".tif");
+    if (netcdf_) std::erase(unasked, kNetcdfResults);
+    if (has_netcdf_frames()) std::erase(unasked, kNetcdfFrames);
+    for (const std::string& name : unasked) {
       remove_side_files(folder / name);
       fs::remove(folder / name);
     }
@@ -289,36 +283,37 @@ class ResultFiles final : public Results, public Contents {
     std::vector<float> values(square.size(), kNoData);
     const Plane<float> plane{values.data(), square};
     PackedBlock packed;
-    std::vector<std::string> parts;
-    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      copy_layer(cells, layers_[layer], scenario_, plane);
-      parts.push_back(pack_chunk(values));
-      std::string& tiles = parts.emplace_back();
-      for (const Window& tile : tiles_of(block)) {
-        const std::string bytes = pack_tile({plane.at(tile.top, tile.left), tile, plane.stride});
-        packed.summary += bytes_of(bytes.size());
-        tiles += bytes;
+    std::vector<std::string> parts(packed_layers_.size() + shared_files());
+    std::vector<std::string> sizes(shared_files());
+    const auto add_tile = [&](std::size_t file, const std::string& bytes) {
+      sizes[file] += bytes_of(bytes.size());
+      packed.sizes[file] = (parts[packed_layers_.size() + file] += bytes).size();
+    };
+    for (std::size_t layer = 0; layer < packed_layers_.size(); ++layer) {
+      copy_layer(cells, packed_layers_[layer], scenario_, plane);
+      parts[layer] = pack_chunk(values);
+      if (layer >= layers_.size()) continue;
+      for (const Window& tile : squares_of(block)) {
+        add_tile(layer, pack_tile(plane.part(tile)));
+        if (netcdf_) add_tile(layers_.size(), netcdf_->pack_tile(plane.part(tile)));
       }
-      packed.sizes[layer] = tiles.size();
-    }
-    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer) {
-      copy_layer(cells, state_layers_[layer], scenario_, plane);
-      parts.push_back(pack_chunk(values));
     }
     packed.body = joined(parts);
+    for (const std::string& of_file : sizes) packed.summary += of_file;
     Overview overview(scenario_.problem.grid(), block);
-    overview.add(cells);
+    overview.add(cells.bed, cells.greatest_depth, normal_water_in(scenario_, cells),
+                 kLeastShownDepth, kLeastShownDepth);
     packed.summary += overview.bytes();
     return packed;
   }
 
   std::vector<BlockPlace> place(std::span<const BlockSizes> sizes) const override {
     std::vector<BlockPlace> places(sizes.size());
-    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      std::uint64_t end = header_room(scenario_);
+    for (std::size_t file = 0; file < shared_files(); ++file) {
+      std::uint64_t end = file < layers_.size() ? header_room(scenario_) : netcdf_->header_room();
       for (std::size_t block = 0; block < sizes.size(); ++block) {
-        places[block][layer] = to_next_page(end);
-        end = places[block][layer] + sizes[block][layer];
+        places[block][file] = to_next_page(end);
+        end = places[block][file] + sizes[block][file];
       }
     }
     return places;
@@ -332,12 +327,12 @@ class ResultFiles final : public Results, public Contents {
   fs::path folder_;
 };
 
-std::vector<std::string> result_names(const Scenario& scenario) {
+std::vector<std::string> result_names(const Scenario& scenario, const fs::path& folder) {
   // The map goes last, so it tells of a finished forecast even after a crash in between.
-  std::vector<std::string> names{kForcingTable,    "gauges.csv", "balance.csv", "discharges.csv",
-                                 "structures.csv", kStore,       kStateStore};
-  for (const Layer& layer : layers_of({.hazard = Hazard::kProduct}))
-    names.push_back(layer.name + std::string(".tif"));
+  std::vector<std::string> names{kForcingTable,    "gauges.csv",   "balance.csv", "discharges.csv",
+                                 "structures.csv", "warnings.csv", kStore,        kStateStore};
+  std::ranges::copy(raster_names(folder), std::back_inserter(names));
+  if (scenario.wants_netcdf) names.insert(names.end(), {kNetcdfResults, kNetcdfFrames});
   if (scenario.problem.frame_every <= 0) names.emplace_back("frames.zarr");
   names.emplace_back("map.png");
   return names;
@@ -356,13 +351,13 @@ std::optional<fs::path> input_at(const Scenario& scenario, const fs::path& resul
 }  // namespace
 
 void refuse_to_replace_inputs(const Scenario& scenario, const fs::path& folder) {
-  for (const std::string& name : result_names(scenario)) {
+  for (const std::string& name : result_names(scenario, folder)) {
     if (const auto input = input_at(scenario, folder / name)) refuse_to_replace(*input);
   }
 }
 
 void set_results_aside(const Scenario& scenario, const fs::path& folder) {
-  const std::vector<std::string> names = result_names(scenario);
+  const std::vector<std::string> names = result_names(scenario, folder);
   const bool is_finished = fs::exists(folder / names.back());
   if (is_finished) {
     write_file(folder / kAsideMark, "");

@@ -2,51 +2,48 @@
 
 #include <fmt/format.h>
 
-#include <iomanip>
-#include <sstream>
+#include "output/csv.hpp"
+#include "output/overview.hpp"
 
 namespace flood {
 namespace {
-
-// A spreadsheet runs a cell that starts like a formula, even in quotes, unless an apostrophe leads.
-std::string text_cell(std::string text) {
-  const std::size_t first = text.find_first_not_of(" \t\r\n");
-  if (first != std::string::npos && first == text.find_first_of("=+-@"))
-    text = fmt::format("'{}", text);
-  if (text.find_first_of(",;\"\t\r\n") == std::string::npos) return text;
-  return (std::ostringstream() << std::quoted(text, '"', '"')).str();
-}
-
-// The text of a table whose rows begin with a time, and end with its date if the scenario has one.
-class TimedTable {
- public:
-  TimedTable(const Scenario& scenario, std::string_view labels)
-      : start_(scenario.start), text_(fmt::format("time,{}{}\n", labels, start_ ? ",date" : "")) {}
-
-  void add(double time, std::string_view cells) {
-    text_ += fmt::format("{:.12g},{}{}\n", time, cells,
-                         start_ ? fmt::format(",{}", in_utc(*start_, time)) : "");
-  }
-
-  const std::string& text() const { return text_; }
-
- private:
-  std::optional<Instant> start_;
-  std::string text_;
-};
 
 std::string gauge_table(const Scenario& scenario, std::span<const Report> reports) {
   std::vector<std::string> names;
   names.reserve(scenario.problem.gauges.size());
   for (const Gauge& gauge : scenario.problem.gauges) names.push_back(text_cell(gauge.name));
 
-  TimedTable table(scenario, "gauge,depth,level");
+  const bool has_speed = scenario.problem.records.gauge_speed;
+  TimedTable table(scenario, has_speed ? "gauge,depth,level,speed" : "gauge,depth,level");
   for (const Report& report : reports) {
     for (std::size_t gauge = 0; gauge < names.size(); ++gauge) {
       const GaugeReading& reading = report.gauges[gauge];
-      table.add(report.time, fmt::format("{},{:.6f},{:.6f}", names[gauge], reading.depth,
-                                         reading.level + scenario.datum));
+      table.add(report.time,
+                fmt::format("{},{:.6f},{:.6f}{}", names[gauge], reading.depth,
+                            reading.level + scenario.datum,
+                            has_speed ? fmt::format(",{:.6f}", report.speeds[gauge]) : ""));
     }
+  }
+  return table.text();
+}
+
+// A row for each gauge whose water reaches its warning level, at the first report that does.
+std::string warning_table(const Scenario& scenario, std::span<const Report> reports) {
+  TimedTable table(scenario, "gauge,warning_level,greatest_level,peak_time");
+  for (const auto& stated : scenario.warning_levels) {
+    const std::size_t gauge = stated.first;
+    const double warning_level = stated.second;
+    const auto level = [&](const Report& report) {
+      return report.gauges[gauge].level + scenario.datum;
+    };
+    const auto first = std::ranges::find_if(reports, [&](const Report& report) {
+      return report.gauges[gauge].depth >= kLeastShownDepth && level(report) >= warning_level;
+    });
+    if (first == reports.end()) continue;
+    const Report& peak = *std::ranges::max_element(reports, {}, level);
+    table.add(first->time,
+              fmt::format("{},{},{:.6f},{:.12g}", text_cell(scenario.problem.gauges[gauge].name),
+                          warning_level, level(peak), peak.time));
   }
   return table.text();
 }
@@ -123,6 +120,8 @@ StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
   if (!problem.feeds.empty())
     files.emplace_back(kForcingTable, forcing_table(problem, tables.forcing));
   files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
+  if (!scenario.warning_levels.empty())
+    files.emplace_back("warnings.csv", warning_table(scenario, tables.reports));
   files.emplace_back("balance.csv", balance_table(scenario, tables.reports));
   if (!problem.lines.empty())
     files.emplace_back("discharges.csv", discharge_table(scenario, tables.reports));

@@ -10,6 +10,8 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "output/tiles.hpp"
+
 namespace flood {
 namespace {
 
@@ -19,7 +21,7 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr int kCompressionLevel = 5;
 constexpr const char* kGdalNotes = "pam.aux.xml";
-constexpr Layer kFrames{kFrameLayer, "Depth", "m"};
+const Layer kFrames{kFrameLayer, "Depth", "m"};
 
 std::string compress(std::span<const float> values) {
   const std::size_t bytes = values.size_bytes();
@@ -47,11 +49,8 @@ Json array_of(const char* dtype, const std::vector<Index>& shape, const std::vec
 
 // Coordinates have zlib, because a resumed forecast adds frames to a store that it has begun so.
 std::string pack_coordinates(const std::vector<double>& values) {
-  std::size_t size = 0;
-  const std::unique_ptr<void, void (*)(void*)> packed(
-      CPLZLibDeflate(values.data(), std::span(values).size_bytes(), 1, nullptr, 0, &size), VSIFree);
-  if (!packed) throw std::bad_alloc();
-  return {static_cast<const char*>(packed.get()), size};
+  return deflated(
+      {reinterpret_cast<const std::uint8_t*>(values.data()), std::span(values).size_bytes()});
 }
 
 Json coordinates_of(Index count, Index chunk) {
@@ -88,8 +87,8 @@ StoreFiles gdal_notes(const Placement& map, std::span<const Layer> layers, int d
 class Catalog {
  public:
   explicit Catalog(const Scenario& scenario) : map_(scenario.placement), start_(scenario.start) {
-    add_axis("x", scenario.problem.columns, [&](double column) { return map_.x(column); });
-    add_axis("y", scenario.problem.rows, [&](double row) { return map_.y(row); });
+    add_axis("x", map_.centres_of_columns(scenario.problem.columns));
+    add_axis("y", map_.centres_of_rows(scenario.problem.rows));
     if (!map_.crs_wkt.empty()) add_crs();
   }
 
@@ -148,19 +147,13 @@ class Catalog {
     metadata_[name + "/.zattrs"] = std::move(attributes);
   }
 
-  // Coordinates are those of the cells' centres.
-  template <class Coordinate>
-  void add_axis(const std::string& name, Index count, Coordinate coordinate) {
-    std::vector<double> centres(static_cast<std::size_t>(count));
-    for (Index cell = 0; cell < count; ++cell) {
-      centres[cell] = coordinate(static_cast<double>(cell) + 0.5);
-    }
+  void add_axis(const std::string& name, const std::vector<double>& centres) {
+    const Index count = std::ssize(centres);
     chunks_.emplace_back(name + "/0", pack_coordinates(centres));
-    describe(
-        name, coordinates_of(count, count),
-        {{"_ARRAY_DIMENSIONS", {name}},
-         {"standard_name", fmt::format("projection_{}_coordinate", name)},
-         {"units", map_.metres_per_unit == 1 ? "m" : fmt::format("{} m", map_.metres_per_unit)}});
+    describe(name, coordinates_of(count, count),
+             {{"_ARRAY_DIMENSIONS", {name}},
+              {"standard_name", fmt::format("projection_{}_coordinate", name)},
+              {"units", map_.unit()}});
   }
 
   // CF's grid mapping, whose one value means nothing.

@@ -16,5 +16,7 @@ add_executable(polder-flood-serial serial_main.cpp)
 target_link_libraries(polder-flood-serial PRIVATE flood_options)
 install(TARGETS polder-flood polder-flood-serial)
 
+add_subdirectory(ensemble)
+
 add_executable(polder-flood-kernel-benchmark kernel_benchmark.cpp)
 target_link_libraries(polder-flood-kernel-benchmark PRIVATE flood_core benchmark::benchmark)

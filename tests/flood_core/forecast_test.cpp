@@ -19,7 +19,8 @@ namespace {
 // Every number that is handed over.
 std::vector<double> numbers_of(const Kept& kept) {
   std::vector<double> all;
-  for (const auto& [time, gauges, sums, discharges, totals, structures] : kept.reports) {
+  for (const auto& [time, gauges, sums, discharges, totals, structures, speeds] : kept.reports) {
+    all.insert(all.end(), speeds.begin(), speeds.end());
     all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow,
                            sums.infiltration});
     all.insert(all.end(), discharges.begin(), discharges.end());

@@ -10,6 +10,7 @@ from pathlib import Path
 from . import network
 from .injector import Injector
 from .mpi_team import MpiTeam
+from .packed_team import PackedTeam
 from .polder_team import PolderTeam
 from .record import Record
 from .rendezvous import Rendezvous
@@ -36,6 +37,8 @@ def check(runs: list[Run], site: Site) -> None:
         if site.index is not None and run.frames:
             raise UsageError("frames need a shared folder, as in `polder-bench local`")
         needed = run.machines + bool(run.crash_gap_s)  # other spares are used if they are there
+        if run.agents:
+            needed = -(-(run.machines + run.spares) // run.agents)
         if site.index is not None and needed > len(site.hosts):
             raise UsageError(
                 f"{run.label} needs {needed} hosts, but there are {len(site.hosts)}; "
@@ -45,6 +48,8 @@ def check(runs: list[Run], site: Site) -> None:
 
 async def _play(run: Run, site: Site, started: float, ended: asyncio.Event) -> Record:
     kind = PolderTeam if run.is_polder else MpiTeam if run.is_mpi else RooflineTeam
+    if run.is_polder and run.agents and site.index is not None:
+        kind = PackedTeam
     team = kind(run, site, started, ended)
     try:
         await asyncio.sleep(-team.now_s())

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import re
 import shutil
@@ -13,7 +14,7 @@ from .record import Crash
 from .report import crash_cost
 from .runs import Run
 from .team import Machine, Site, Team
-from .wire import on_loopback
+from .wire import address_towards, on_loopback
 
 # Asking for the status takes CPU time from the job, so it is done often only when it matters.
 CLOSE_WATCH_S = 0.1
@@ -21,6 +22,8 @@ UNSEATED_WATCH_S = 0.5
 LOOSE_WATCH_S = 3.0
 LONGEST_RECOVERY_S = 60.0
 JOIN_HOSTS = 3
+FIRST_PORT = 7400
+PORTS_PER_AGENT = 4
 SUMMARY_ROW = re.compile(r" +(\D+?) +[\d.]+ s +([\d.]+)%")
 # A job that steps a stencil prints a table instead. Of many machines it gives the median.
 STENCIL_TITLES = re.compile(r" +machine +(useful .*)")
@@ -102,13 +105,29 @@ class PolderTeam(Team):
         run, site = self.run, self.site
         if site.index is None:
             return [f"--local={run.machines}", f"--spares={run.spares}"]
-        join = ",".join(site.hosts[: min(JOIN_HOSTS, run.machines)])
-        options = [f"--machines={run.machines}", f"--join={join}", f"--key={site.key}"]
-        if site.index >= run.machines or self._lives > 1:
-            options.append("--standby")
-        if on_loopback(site.hosts):  # where routes cannot tell machines apart
-            options.append(f"--address={site.hosts[site.index]}")
-        return options
+        return self._agent_options(site.index, site.index >= run.machines or self._lives > 1)
+
+    def _agent_options(self, number: int, is_spare: bool) -> list[str]:
+        if not (peers := self.site.data / "peers").exists():
+            peers.write_text("\n".join(self._addresses))
+        host, _, port = self._addresses[number].rpartition(":")
+        return [
+            f"--machines={self.run.machines}",
+            f"--join={','.join(self._addresses[: min(JOIN_HOSTS, self.run.machines)])}",
+            *(f"--key={self.site.key}", f"--peers={peers}"),
+            *(f"--name=m{number}", f"--address={host}", f"--port={port}"),
+            *["--standby"] * is_spare,
+        ]
+
+    @functools.cached_property
+    def _addresses(self) -> list[str]:
+        """Of all agents. Agent n runs on host n modulo the number of hosts."""
+        hosts, own = list(self.site.hosts), self.site.index or 0
+        if not on_loopback(self.site.hosts):  # where routes cannot tell machines apart
+            hosts[own] = address_towards(hosts[own - 1])
+        ports = [FIRST_PORT + PORTS_PER_AGENT * place for place in range(self.run.agents or 1)]
+        addresses = [f"{host}:{port}" for port in ports for host in hosts]
+        return addresses[: self.run.machines + self.run.spares]
 
     def _keep_events(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -119,7 +138,7 @@ class PolderTeam(Team):
     async def _watch(self) -> None:
         while True:
             asked_s = self.now_s()
-            if (status := await self._status()) and not self.ended.is_set():
+            if (status := await self._status(self._directory)) and not self.ended.is_set():
                 self._note(status)
             while self.now_s() < asked_s + self._watch_interval_s():
                 await asyncio.sleep(CLOSE_WATCH_S / 4)
@@ -142,8 +161,8 @@ class PolderTeam(Team):
                 self._crashes.remove(fault)
         return False
 
-    async def _status(self) -> dict[str, Any] | None:
-        command = [self._polder, "status", "--json", f"--dir={self._directory}"]
+    async def _status(self, directory: Path) -> dict[str, Any] | None:
+        command = [self._polder, "status", "--json", f"--dir={directory}"]
         done = await asyncio.to_thread(
             lambda: subprocess.run(command, capture_output=True, env=self.environment())
         )

@@ -28,6 +28,7 @@ class Record:
     timings: list[str] = field(default_factory=list)  # lines from programs that time themselves
     kernel_rates: list[float] = field(default_factory=list)  # cells a second, for each core
     summary: dict[str, list[float]] = field(default_factory=dict)  # by name, for each machine
+    moments: dict[str, list[float]] = field(default_factory=dict)  # likewise
     errors: list[str] = field(default_factory=list)
     steps: int = 0  # as a flood says
 
@@ -45,4 +46,6 @@ class Record:
         self.kernel_rates += other["kernel_rates"]
         for activity, shares in other["summary"].items():
             self.summary.setdefault(activity, []).extend(shares)
+        for name, times in other.get("moments", {}).items():
+            self.moments.setdefault(name, []).extend(times)
         self.errors += other["errors"]

@@ -87,10 +87,19 @@ def _measure_roofline(result: Result, rates: list[float]) -> Result:
     return result
 
 
+def _spans(record: Record) -> list[str]:
+    return [
+        f"{name}: {len(times)} from {min(times):.1f} to {max(times):.1f} s"
+        for name, times in sorted(record.moments.items(), key=lambda one: min(one[1]))
+    ]
+
+
 def measure(run: Run, record: Record) -> Result:
     costs = [crash_cost(crash, record.marks) for crash in record.crashes]
     errors = sorted(set(record.errors))
-    result = Result(run, record.digest, errors, record.pauses, costs, record.timings)
+    result = Result(
+        run, record.digest, errors, record.pauses, costs, record.timings + _spans(record)
+    )
     result.summary = record.summary
     if run.contender == ROOFLINE:
         return _measure_roofline(result, record.kernel_rates)

@@ -99,6 +99,8 @@ class Run:
     limit: int = 900  # seconds
     stall: int = 60  # seconds without progress that end the run
     gap: int = 0  # seconds between crashes, if not those of `faults`
+    burst: int = 0  # seconds until a machine of every pod crashes
+    agents: int = 0  # the most on each real machine, if they are to share it
     round_trip_us: int = 0  # added to the loopback of a local run
     mpi: str = "openmpi"
     digest: str = ""  # the failure-free one, if it is known
@@ -134,7 +136,7 @@ class Run:
 
     @property
     def is_calm(self) -> bool:
-        return self.faults == "none" and not self.gap
+        return self.faults == "none" and not self.gap and not self.burst
 
     @property
     def label(self) -> str:
@@ -183,9 +185,13 @@ class Run:
     def bare(self) -> "Run":
         """The same contender with no faults and no protection."""
         contender = "unprotected" if self.is_polder else self.contender
-        words = [word for word in self.text.split(",")[4:] if not word.startswith("gap=")]
+        words = [
+            word for word in self.text.split(",")[4:] if not word.startswith(("gap=", "burst="))
+        ]
         text = ",".join([contender, self.size, self.workload, "none", *words])
-        return dataclasses.replace(self, contender=contender, faults="none", gap=0, text=text)
+        return dataclasses.replace(
+            self, contender=contender, faults="none", gap=0, burst=0, text=text
+        )
 
     @property
     def setting(self) -> "Run":
@@ -196,7 +202,13 @@ class Run:
 
     def schedule(self) -> list[Fault]:
         weather = dataclasses.replace(WEATHERS[self.faults], crash_gap_s=self.crash_gap_s)
-        return draw_schedule(weather, self.seed, self.machines, self.limit)
+        faults = draw_schedule(weather, self.seed, self.machines, self.limit)
+        seats = self.machines // self.pods
+        for pod in range(self.pods if self.burst else 0):
+            # Agents that share machines are known by their numbers, which go round the pods.
+            seat = seats // 2 * self.pods + pod if self.agents else pod * seats + seats // 2
+            faults.append(Fault(self.burst, "crash", seat))
+        return sorted(faults)
 
     def program(self) -> list[str]:
         if self.contender == ROOFLINE:

@@ -71,11 +71,17 @@ def on_loopback(hosts: tuple[str, ...]) -> bool:
     return all(ipaddress.ip_address(socket.gethostbyname(host)).is_loopback for host in hosts)
 
 
+def address_towards(host: str) -> str:
+    """The IP address from which this machine reaches another."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.connect((host, 1))  # only picks a route, and sends nothing
+        return str(probe.getsockname()[0])
+
+
 def device_towards(host: str) -> str:
     """The network device by which this machine reaches another."""
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.connect((host, 1))  # only picks a route, and sends nothing
-        own_address = socket.inet_aton(probe.getsockname()[0])
+        own_address = socket.inet_aton(address_towards(host))
         for _, name in socket.if_nameindex():
             try:
                 request = fcntl.ioctl(probe, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))

@@ -82,6 +82,12 @@ def test_a_late_report_from_another_machine_does_not_end_a_recovery():
     assert crash_cost(Crash(10, 1), marks) == CrashCost(10, 1, 4, 9)
 
 
+def test_a_burst_crashes_one_machine_of_every_pod():
+    run = "polder,box,wet,none,burst=9"
+    assert [fault.seat // 3 for fault in parse_run(run).schedule()] == [0, 1, 2, 3]
+    assert [fault.seat % 4 for fault in parse_run(run + ",agents=2").schedule()] == [0, 1, 2, 3]
+
+
 def test_digests_are_checked_against_calm_runs_or_other_contenders():
     seen = {
         "unprotected,box,wet,none": ("aa", "right"),

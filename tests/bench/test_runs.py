@@ -164,6 +164,13 @@ def test_machines_make_their_own_coast_and_one_gets_its_results(tmp_path):
     assert apart["digest"] == alone["digest"] and apart["timings"] == alone["timings"] != []
 
 
+def test_several_agents_share_a_machine(tmp_path):
+    packed = "polder,tiny,paced,none,steps=500,shape=3x3,machines=9,spares=0,agents=2"
+    play_on_seven_machines(tmp_path, lambda _: tmp_path / "data", packed)
+    report = (tmp_path / "out" / "6" / "report.txt").read_text()
+    assert "launched: 9 from" in report and "plan: 1 from" in report
+
+
 def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):
     job = "tiny,paced,none,steps=2200"
     runs = f"unprotected,{job}", f"polder,{job},gap=30,seed=7"

@@ -52,6 +52,7 @@ def scenario(folder, name, duration=END, more=""):
         duration = {duration}
         gauge_every = 50
         coriolis = true
+        record = ["greatest_level"]
         {more}
         level = [{{edge = "west", level = "tide.csv", open = true, reference_pressure = 1000}}]
         pressure = [{{pressure = {{file = "air.nc", variable = "p"}}}}]

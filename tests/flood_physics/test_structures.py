@@ -191,6 +191,7 @@ def test_a_breach_opens_at_its_time_or_level(lab, is_line, trigger):
         duration=4000,
         gauge_every=100,
         rain=[{"rate": 20}],
+        record=["greatest_level"],
         level=[
             {"mask": 1.0 * (grid.x < 120), "level": Series([0, 2000, 4000], [1, 2, 2])},
             {"mask": 1.0 * (grid.x > 280), "level": -2},
@@ -212,6 +213,7 @@ def test_a_breach_opens_at_its_time_or_level(lab, is_line, trigger):
             near("half open", flows[times == 2300][0], 1.705 * 60, 0.06),
             near("open", flows[-1], 1.705 * 60 * 1.5**1.5, 0.06),
             Figure("level in the gap", out.gauge("gap").values[-1], 2, 1.4, 2.01),
+            Figure("its greatest", out.raster("greatest_level")[16, 19], 2, 1.4, 2.01),
             conserved(out),
         ]
     )

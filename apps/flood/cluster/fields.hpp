@@ -32,6 +32,7 @@ class Fields {
   GroundView ground(const Slice& slice) const;
   WaterView water(const Slice& slice) const;
   Water next_water(const Slice& slice) const;
+  Nodes nodes(const Slice& slice) const { return network_ ? network_->nodes(slice) : Nodes(); }
   Peaks peaks(const Slice& slice) const;
   HazardPeaks hazard_peaks(const Slice& slice) const;  // absent if there are none
 

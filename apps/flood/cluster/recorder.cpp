@@ -45,8 +45,7 @@ void Recorder::record(const Slice& slice, const Plane<const float>& depth, const
 void Recorder::measure(const Slice& slice, const Tick& tick) {
   Ledger readings;
   readings.add_readings(tick.report, problem_, meters_, fields_.ground(slice), fields_.water(slice),
-                        fields_.network() ? fields_.network()->nodes(slice) : Nodes(),
-                        window_of(slice.owned()));
+                        fields_.nodes(slice), window_of(slice.owned()));
   const std::scoped_lock lock(mutex_);
   noted_[slice.step()].add(readings);
 }
@@ -100,7 +99,9 @@ void Recorder::write(const Results& results, const Clock& clock,
   const auto cells = [&](const polder::Step& step) {
     const Slice own = fields_.stencil().own(step);
     return final_cells(fields_.ground(own), fields_.water(own), fields_.peaks(own),
-                       fields_.hazard_peaks(own));
+                       fields_.hazard_peaks(own),
+                       meters_.breaches().bed_at(clock.time(), fields_.ground(own),
+                                                 fields_.nodes(own), window_of(own.box())));
   };
   const auto& network = fields_.network();
   if (network) network->collect();

@@ -33,6 +33,12 @@ class Breaches {
   GroundView lowered(GroundView ground, const Nodes& nodes, double time, const Window& cells) const;
   float lowered(const CellFace& face, float crest, const Nodes& nodes, double time) const;
 
+  // That bed alone, for results. Absent if the problem has no breaches.
+  Plane<const float> bed_at(double time, const GroundView& ground, const Nodes& nodes,
+                            const Window& cells) const {
+    return first_nodes_.empty() ? Plane<const float>() : lowered(ground, nodes, time, cells).bed;
+  }
+
  private:
   std::size_t node_at(std::size_t breach, Index row, Index column) const;
 

@@ -50,10 +50,11 @@ FinalCells FinalCells::part(const Window& cells) const {
 }
 
 FinalCells final_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
-                       const HazardPeaks& hazards) {
+                       const HazardPeaks& hazards, const FinalCells::Values& breached_bed) {
   return {ground.bed,          water.depth,          water.east,           water.south,
           water.east_velocity, water.south_velocity, peaks.greatest_depth, peaks.arrival_time,
-          hazards.speed,       hazards.hazard,       peaks.peak_time,      peaks.time_flooded};
+          hazards.speed,       hazards.hazard,       peaks.peak_time,      peaks.time_flooded,
+          breached_bed};
 }
 
 std::uint64_t new_draft_number() {

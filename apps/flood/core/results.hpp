@@ -73,6 +73,7 @@ struct FinalCells {
   Values greatest_hazard;
   Values peak_time;  // each absent unless the problem records it
   Values time_flooded;
+  Values breached_bed;  // as it is now. Absent unless the problem has breaches
 
   static constexpr std::array kPlanes{&FinalCells::bed,
                                       &FinalCells::depth,
@@ -85,7 +86,8 @@ struct FinalCells {
                                       &FinalCells::greatest_speed,
                                       &FinalCells::greatest_hazard,
                                       &FinalCells::peak_time,
-                                      &FinalCells::time_flooded};
+                                      &FinalCells::time_flooded,
+                                      &FinalCells::breached_bed};
 
   const Window& window() const { return bed.window; }
   FinalCells part(const Window& cells) const;
@@ -93,7 +95,7 @@ struct FinalCells {
 
 // `hazards` may be absent.
 FinalCells final_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
-                       const HazardPeaks& hazards);
+                       const HazardPeaks& hazards, const FinalCells::Values& breached_bed = {});
 
 // Marks walls, and in the arrival time also cells that it never reached.
 inline constexpr float kNoData = -9999;

@@ -48,7 +48,9 @@ class Record {
     for (const Ledger& readings : readings_) ledger_.add(readings);
     const auto reports = make_reports(*problem_, ledger_.entries(), clock.next_report());
     write_alone(results, {clock.time(), reports, forcing, model.switchboard().records()},
-                final_cells(model.ground(), model.water(), peaks(), hazard_peaks()));
+                final_cells(model.ground(), model.water(), peaks(), hazard_peaks(),
+                            meters_->breaches().bed_at(clock.time(), model.ground(),
+                                                       model.switchboard().nodes(), grid_)));
   }
 
  private:

@@ -61,7 +61,8 @@ void copy_layer(const FinalCells& cells, const Layer& layer, const Scenario& sce
     const float* from = (cells.*layer.member).at(row, left);
     float* const to = values.at(row, left);
     if (layer.kind == kLevel) {
-      std::transform(from, from + (right - left), beds, to, std::plus());
+      const FinalCells::Values& bed = cells.breached_bed.data ? cells.breached_bed : cells.bed;
+      std::transform(from, from + (right - left), bed.at(row, left), to, std::plus());
       from = to;
     }
     // Two loops, as the compiler makes no vectors of a sum under a condition.

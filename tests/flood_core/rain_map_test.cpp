@@ -78,5 +78,43 @@ TEST(RainMap, TheCheckReadsThePixelsOverTheCellsAndNoOthers) {
   }
 }
 
+// Pixels of about 40 cells that lie askew, one of which has no value.
+RainGrid grid_with_hole(Index side, Pixel hole, std::size_t& looks) {
+  const auto pixel_over = [&looks](Index row, Index column) {
+    ++looks;
+    return Pixel{(5 * row + column) / 200, (5 * column - row + 1'000'000) / 200 - 5000};
+  };
+  const auto rates = [hole](std::size_t, std::span<const PixelRun> runs) {
+    for (const PixelRun& run : runs) {
+      if (run.first <= hole && hole < run[run.count]) throw InputError("a hole");
+    }
+    return std::vector<double>();
+  };
+  return {{0, 0, side, side}, pixel_over, {0, 1}, rates};
+}
+
+TEST(RainMap, AWideCheckRefusesTheSameHolesWithoutLookingAtEachTile) {
+  const auto refuses = [](auto check, const RainGrid& rain) {
+    try {
+      return check(rain, rain.cells), false;
+    } catch (const InputError&) {
+      return true;
+    }
+  };
+  std::size_t looks = 0;
+  int refused = 0;
+  for_each_cell({-1, -4, 20, 17}, [&](Index row, Index column) {
+    const RainGrid rain = grid_with_hole(600, {row, column}, looks);
+    const bool is_refused = refuses(check_rain_grid, rain);
+    refused += is_refused ? 1 : 0;
+    EXPECT_EQ(refuses(check_wide_rain_grid, rain), is_refused) << row << ' ' << column;
+  });
+  EXPECT_TRUE(200 < refused && refused < 300) << refused;
+
+  looks = 0;
+  EXPECT_FALSE(refuses(check_wide_rain_grid, grid_with_hole(270'000, {5, 6000}, looks)));
+  EXPECT_LT(looks, 20'000'000);
+}
+
 }  // namespace
 }  // namespace flood

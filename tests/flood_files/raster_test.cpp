@@ -30,7 +30,8 @@ class Rasters : public ScratchFolder {
   }
 
   // Tiles that overlap, leave gaps and reach beyond it. `more` goes into its band.
-  RasterFile write_mosaic(std::uint64_t seed, const std::string& more) {
+  RasterFile write_mosaic(std::uint64_t seed, const std::string& more, int tiles = 5,
+                          int rows = 40) {
     std::mt19937_64 draw(seed);
     const GDALDataType type =
         std::array{GDT_Float32, GDT_Float32, GDT_Float64, GDT_Int16, GDT_Byte}[draw() % 5];
@@ -38,27 +39,28 @@ class Rasters : public ScratchFolder {
     const double nodata = marks[draw() % marks.size()];
     std::string band = more;
     if (draw() % 4 != 0) band += fmt::format("<NoDataValue>{:.16g}</NoDataValue>", nodata);
-    for (int tile = 0; tile < 5; ++tile) {
+    for (int tile = 0; tile < tiles; ++tile) {
       std::vector<double> values(400);
       for (double& value : values)
         value = draw() % 3 == 0 ? nodata : static_cast<double>(draw() % 999) / 7;
       if (draw() % 10 == 0)
         values[draw() % 400] = std::array{nodata * (1 - 1e-7), kNan, -kNan}[draw() % 3];
-      write_tiff(fmt::format("{}.tif", tile), type, 20, values);
+      if (tile < 5) write_tiff(fmt::format("{}.tif", tile), type, 20, values);
       const bool is_complex = draw() % 4 != 0;
       const double hidden = draw() % 10 == 0 ? marks[draw() % marks.size()] : nodata;
-      const std::array corner{static_cast<int>(draw() % 35) - 5, static_cast<int>(draw() % 35) - 5};
+      const std::array corner{static_cast<int>(draw() % 35) - 5,
+                              static_cast<int>(draw() % (rows - 5)) - 5};
       band += fmt::format(
           R"(<{0}><SourceFilename relativeToVRT="1">{1}.tif</SourceFilename><SourceBand>1</SourceBand>
              <SrcRect xOff="1" yOff="2" xSize="19" ySize="17"/>
              <DstRect xOff="{2}" yOff="{3}" xSize="19" ySize="17"/>{4}</{0}>)",
-          is_complex ? "ComplexSource" : "SimpleSource", tile, corner[0], corner[1],
+          is_complex ? "ComplexSource" : "SimpleSource", tile % 5, corner[0], corner[1],
           is_complex ? fmt::format("<NODATA>{:.16g}</NODATA>", hidden) : "");
     }
     std::ofstream(folder_ / "all.vrt") << fmt::format(
-        R"(<VRTDataset rasterXSize="40" rasterYSize="40"><GeoTransform>0,1,0,0,0,-1</GeoTransform>
+        R"(<VRTDataset rasterXSize="40" rasterYSize="{}"><GeoTransform>0,1,0,0,0,-1</GeoTransform>
            <VRTRasterBand dataType="{}" band="1">{}</VRTRasterBand></VRTDataset>)",
-        GDALGetDataTypeName(type), band);
+        rows, GDALGetDataTypeName(type), band);
     return {folder_ / "all.vrt"};
   }
 };
@@ -77,6 +79,45 @@ TEST_F(Rasters, AMosaicReadFromItsTilesHasTheBitsThatGdalGives) {
         std::ranges::equal(std::as_bytes(std::span(plain)), std::as_bytes(std::span(by_gdal))))
         << seed;
   }
+}
+
+TEST_F(Rasters, AWideMosaicThatIsOpenedInPartsHasTheBitsOfTheWhole) {
+  constexpr Index kRows = 9000;
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    const RasterFile file = write_mosaic(seed, "", 600, kRows);
+    std::ofstream(folder_ / "whole.vrt") << std::ifstream(file.path).rdbuf() << "<!-- -->";
+    const auto size = std::filesystem::file_size(file.path);
+    {
+      const Raster wide(file, Raster::Holds::kNumbers);
+      const Raster whole({folder_ / "whole.vrt"}, Raster::Holds::kNumbers);
+      ASSERT_TRUE(wide.band().wide && !whole.band().wide);
+      for (Index part = 0; part < 30; ++part) {
+        const Index top = part * 2100 % kRows;
+        const std::vector<double> one = wide.read({top, 0, top + 300, 40});
+        const std::vector<double> other = whole.read({top, 0, top + 300, 40});
+        EXPECT_EQ(std::memcmp(one.data(), other.data(), one.size() * sizeof(double)), 0) << seed;
+      }
+    }
+    EXPECT_EQ(std::filesystem::file_size(file.path), size);
+  }
+}
+
+TEST_F(Rasters, AMosaicBehindALinkHasTheTilesOfItsOwnFolder) {
+  const auto read = [](const RasterFile& file) {
+    return Raster(file, Raster::Holds::kNumbers).read({0, 0, 1, 1}).front();
+  };
+  std::filesystem::create_directory(folder_ / "new");
+  write_tiff("tile.tif", GDT_Float32, 1, {1});
+  write_tiff("new/tile.tif", GDT_Float32, 1, {2});
+  std::ofstream(folder_ / "new/all.vrt")
+      << R"(<VRTDataset rasterXSize="1" rasterYSize="1"><GeoTransform>0,1,0,0,0,-1</GeoTransform>
+            <VRTRasterBand dataType="Float32" band="1"><SimpleSource>
+            <SourceFilename relativeToVRT="1">tile.tif</SourceFilename>
+            <SrcRect xOff="0" yOff="0" xSize="1" ySize="1"/>
+            <DstRect xOff="0" yOff="0" xSize="1" ySize="1"/>
+            </SimpleSource></VRTRasterBand></VRTDataset>)";
+  std::filesystem::create_symlink("new/all.vrt", folder_ / "all.vrt");
+  EXPECT_EQ(read({folder_ / "all.vrt"}), 2);
 }
 
 TEST_F(Rasters, ManyThreadsMayReadOne) {

@@ -169,6 +169,28 @@ void check_all_periods(const RainGrid& rain, std::span<const PixelRun> runs) {
     in_parallel(parts.size(), [&](std::size_t part) { rain.rates(period, parts[part]); });
 }
 
+// A map keeps what lies inside a border inside it.
+Window pixels_around(const RainGrid& rain, const Window& cells) {
+  Window pixels;
+  for (const Edge edge : kEdges) {
+    for_each_cell(cells_on(edge, cells), [&](Index y, Index x) {
+      const auto [row, column] = rain.pixel_over(y, x);
+      pixels = pixels | Window{row, column, row + 1, column + 1};
+    });
+  }
+  return pixels;
+}
+
+bool are_sound(const RainGrid& rain, const Window& pixels) try {
+  std::vector<PixelRun> runs;
+  for (Index row = pixels.top; row < pixels.bottom; ++row)
+    runs.push_back({{row, pixels.left}, pixels.columns()});
+  check_all_periods(rain, runs);
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 RainMap::RainMap(const RainGrid& rain, std::size_t period, const Window& cells,
@@ -249,6 +271,23 @@ void check_rain_grid(const RainGrid& rain, const Window& cells) {
     if (runs.size() > kMostRuns) check_all_periods(rain, merged(std::exchange(runs, {})));
   }
   check_all_periods(rain, merged(std::move(runs)));
+}
+
+void check_wide_rain_grid(const RainGrid& rain, const Window& cells) {
+  const Window all = cells & rain.cells;
+  if (all.size() <= kSide * kSide) return check_rain_grid(rain, all);
+  const Window pixels = pixels_around(rain, all);
+  if (pixels.size() > all.size()) return check_rain_grid(rain, all);
+  if (are_sound(rain, pixels)) return;
+  Window one = all;
+  Window other = all;
+  if (all.rows() > all.columns()) {
+    one.bottom = other.top = (all.top + all.bottom) / 2;
+  } else {
+    one.right = other.left = (all.left + all.right) / 2;
+  }
+  check_wide_rain_grid(rain, one);
+  check_wide_rain_grid(rain, other);
 }
 
 }  // namespace flood

@@ -36,4 +36,8 @@ class RainMap {
 // before its first step. Throws InputError.
 void check_rain_grid(const RainGrid& rain, const Window& cells);
 
+// Has the same outcome, for the cells of many machines. It may read pixels beside them, and so
+// takes time by the pixels and not by the cells.
+void check_wide_rain_grid(const RainGrid& rain, const Window& cells);
+
 }  // namespace flood

@@ -1,5 +1,7 @@
 #include "input/checked_blocks.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "input/fingerprint.hpp"
@@ -38,6 +40,24 @@ Index CheckedBlocks::block_rows(const Window& grid) {
   return rows;
 }
 
+Window CheckedBlocks::blocks_over(const Window& window, const Window& grid) {
+  const Index rows = block_rows(grid);
+  const Index columns = rows * kColumnsPerRow;
+  const auto up = [](Index at, Index step) { return (at + step - 1) / step * step; };
+  return grid & Window{window.top / rows * rows, window.left / columns * columns,
+                       up(window.bottom, rows), up(window.right, columns)};
+}
+
+std::vector<double> CheckedBlocks::sample(const Window& window, const Window& grid,
+                                          const Decode& decode) {
+  if (block_rows(grid) == kLeastRows) return read(window, grid, decode);
+  std::vector<double> values = decode(window);
+  Fingerprint number;
+  number.add(fmt::format("{} {} {} {}", window.top, window.left, window.bottom, window.right));
+  input_.check({{{first_number_ + number.value(), std::as_bytes(std::span(values))}}});
+  return values;
+}
+
 std::vector<double> CheckedBlocks::read(const Window& window, const Window& grid,
                                         const Decode& decode) {
   if ((window & held_) != window) load(window, grid, decode);
@@ -53,9 +73,7 @@ std::vector<double> CheckedBlocks::read(const Window& window, const Window& grid
 void CheckedBlocks::load(const Window& window, const Window& grid, const Decode& decode) {
   const Index rows = block_rows(grid);
   const Index columns = rows * kColumnsPerRow;
-  const auto up = [](Index at, Index step) { return (at + step - 1) / step * step; };
-  const Window blocks = grid & Window{window.top / rows * rows, window.left / columns * columns,
-                                      up(window.bottom, rows), up(window.right, columns)};
+  const Window blocks = blocks_over(window, grid);
   held_ = {};
   values_ = decode(blocks);
   for (Index top = blocks.top; top < blocks.bottom; top += rows) {

@@ -19,7 +19,12 @@ class CheckedBlocks {
   CheckedBlocks(const std::string& path, std::string_view reading);
 
   static Index block_rows(const Window& grid);
+  static Window blocks_over(const Window& window, const Window& grid);
   std::vector<double> read(const Window& window, const Window& grid, const Decode& decode);
+
+  // Where blocks are large, it checks the window as a part of its own. It must not depend on the
+  // layout.
+  std::vector<double> sample(const Window& window, const Window& grid, const Decode& decode);
 
  private:
   void load(const Window& window, const Window& grid, const Decode& decode);

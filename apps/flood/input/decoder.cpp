@@ -90,6 +90,11 @@ std::vector<double> Decoder::fetch(const Window& stored) {
   return blocks_.read(stored, grid, std::bind_front(&Decoder::decode, this));
 }
 
+std::vector<double> Decoder::sample(const Window& stored) {
+  const Window grid{0, 0, values_.GetYSize(), values_.GetXSize()};
+  return blocks_.sample(stored, grid, std::bind_front(&Decoder::decode, this));
+}
+
 Decoder::Values Decoder::decode(const Window& stored) {
   if (band_.chunks) band_.chunks->require(stored);
   std::optional<Values> plain = from_tiles(stored);

@@ -16,6 +16,7 @@ class Decoder {
           CheckedBlocks blocks);
 
   std::vector<double> fetch(const Window& stored);
+  std::vector<double> sample(const Window& stored);  // as in CheckedBlocks
 
  private:
   using Values = std::vector<double>;

@@ -119,7 +119,7 @@ class LiveRain {
       checked_ = asked;
       refusal_.reset();
       try {
-        check_rain_grid(open(newest_, duration), cells_);
+        check_wide_rain_grid(open(newest_, duration), cells_);
       } catch (const InputError& error) {
         refusal_ = error.what();
       }

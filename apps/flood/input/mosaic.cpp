@@ -53,7 +53,7 @@ bool is_plain_band(const CPLXMLNode& band) {
 
 Mosaic::Mosaic(GDALDataset& dataset)
     : scale_(dataset.GetRasterBand(1)->GetScale()), has_signed_bytes_(has_signed_bytes(dataset)) {
-  const auto folder = std::filesystem::path(dataset.GetDescription()).parent_path();
+  const auto folder = folder_of_vrt(dataset.GetDescription());
   char** description = dataset.GetMetadata("xml:VRT");
   if (description == nullptr) return;
   const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));

@@ -80,18 +80,6 @@ std::vector<Window> circle_cells(const Section& section, const Terrain& terrain)
   return rows;
 }
 
-// Looks in pieces, so that the usual answer costs one small read.
-bool has_ground(const Window& window, const Terrain& terrain) {
-  constexpr Index kPiece = 256;
-  for (Index top = window.top; top < window.bottom; top += kPiece) {
-    for (Index left = window.left; left < window.right; left += kPiece) {
-      const auto ground = terrain.ground(window & Window{top, left, top + kPiece, left + kPiece});
-      if (std::find(ground.begin(), ground.end(), true) != ground.end()) return true;
-    }
-  }
-  return false;
-}
-
 // The cell that water leaves by this face, if it is an outlet or on an edge with a level.
 std::optional<Window> cell_open_at(const CellFace& face, const Problem& problem) {
   const Window first{face.row, face.column, face.row + 1, face.column + 1};
@@ -160,7 +148,7 @@ Window point_cell(const Section& section, const Terrain& terrain) {
 
 Window box_cells(const Section& section, const Terrain& terrain) {
   const Window cells = cells_in_box(section, terrain);
-  if (!has_ground(cells, terrain)) refuse_wall(section.place());
+  if (!terrain.has_ground(cells)) refuse_wall(section.place());
   return cells;
 }
 
@@ -189,7 +177,7 @@ Requirement sites_on_ground(std::vector<Site> sites, const Terrain& terrain) {
     const auto is_on_wall = [&](const Site& site) {
       return own.contains(site.cells[0].top, site.cells[0].left) &&
              std::ranges::none_of(site.cells,
-                                  [&](const Window& cells) { return has_ground(cells, terrain); });
+                                  [&](const Window& cells) { return terrain.has_ground(cells); });
     };
     const auto found = std::ranges::find_if(*all, is_on_wall);
     return found == all->end() ? Finding() : Finding{static_cast<double>(found - all->begin())};
@@ -240,7 +228,7 @@ Line line_along(const Section& section, const Terrain& terrain, const Problem& p
 
 Edge open_edge(const Section& section, const Terrain& terrain) {
   const auto edge = static_cast<Edge>(section.choice("edge", {"north", "south", "west", "east"}));
-  if (!has_ground(cells_on(edge, terrain.grid()), terrain)) {
+  if (!terrain.has_ground(cells_on(edge, terrain.grid()))) {
     refuse(section.place("edge"),
            "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain, or in "
            "place of the edge give a mask, or for an outflow a box.",

@@ -114,6 +114,13 @@ bool Raster::is_rotated() const {
 }
 
 std::vector<double> Raster::read(const Window& window) const {
+  return read(window, &Decoder::fetch);
+}
+std::vector<double> Raster::sample(const Window& window) const {
+  return read(window, &Decoder::sample);
+}
+
+std::vector<double> Raster::read(const Window& window, Fetch fetch) const {
   if (window.empty()) return {};
   const bool mirrored = band_.transform[1] < 0;
   const bool south_up = band_.transform[5] > 0;
@@ -126,8 +133,10 @@ std::vector<double> Raster::read(const Window& window) const {
     stored.left = grid().right - window.right;
     stored.right = grid().right - window.left;
   }
-  std::vector<double> values = fetch(stored);
-  (std::scoped_lock(mutex_), mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_));
+  Reader& reader = own_reader(stored);
+  std::vector<double> values = (*reader.decoder.*fetch)(stored);
+  Mosaic& mosaic = reader.mosaic ? *reader.mosaic : mosaic_;
+  (std::scoped_lock(mutex_), mosaic.require(holds_lengths() ? &heights_ : nullptr, stored, file_));
   if (doubts_zero() && !file_.nodata && std::ranges::count(values, 0.0) > 0) {
     refuse(file_.path,
            "it has cells of 0, which is also its fill_value. If they are ground, state {}. If they "
@@ -155,21 +164,29 @@ bool Raster::may_be_mark(double value) const {
   return !file_.nodata && is_customary_mark(as_stored(value));
 }
 
-std::vector<double> Raster::fetch(const Window& stored) const {
-  return own_decoder().fetch(stored);
-}
-
-Decoder& Raster::own_decoder() const {
+Raster::Reader& Raster::own_reader(const Window& stored) const {
   std::unique_lock lock(mutex_);
   Reader& reader = readers_[std::this_thread::get_id()];
-  if (reader.decoder) return *reader.decoder;
-  if (takes_turns_ || std::this_thread::get_id() == opener_)
-    return reader.decoder.emplace(file_, band_, mosaic_, blocks_);
-  make_room_for_readers(readers_.size() + 1);
+  if (!reader.decoder && !takes_turns_) make_room_for_readers(readers_.size() + 1);
+  if (!reader.decoder && !band_.wide && (takes_turns_ || std::this_thread::get_id() == opener_))
+    reader.decoder.emplace(file_, band_, mosaic_, blocks_);
   lock.unlock();
+  if (band_.wide && (reader.cells & stored) != stored) move_to(reader, stored);
+  if (reader.decoder) return reader;
   reader.band = band_.array_name.empty() ? open_dataset(file_) : open_band(file_);
   if (doubts_zero()) reader.band.valid->keep_zero();
-  return reader.decoder.emplace(file_, reader.band, mosaic_, blocks_);
+  reader.decoder.emplace(file_, reader.band, mosaic_, blocks_);
+  return reader;
+}
+
+void Raster::move_to(Reader& reader, const Window& stored) const {
+  constexpr Index kMargin = 2048;
+  reader.cells = {};
+  reader.decoder.reset();
+  reader.band.dataset =
+      band_.wide->open(CheckedBlocks::blocks_over(stored.grown(kMargin) & grid(), grid()));
+  reader.decoder.emplace(file_, reader.band, reader.mosaic.emplace(*reader.band.dataset), blocks_);
+  reader.cells = stored.grown(kMargin);
 }
 
 // A mark on the window's border may have its cliff beyond it.
@@ -207,7 +224,7 @@ void Raster::refuse_if_alone(const Plane<const double>& known, Index row, Index 
   });
   if (has_company) return;
   if ((around & known.window) != around)
-    return refuse_if_alone({fetch(around).data(), around}, row, column);
+    return refuse_if_alone({own_reader(around).decoder->fetch(around).data(), around}, row, column);
   if (!has_cliff) return;
   const auto [x, x_step, row_skew, y, column_skew, y_step] = band_.transform;
   refuse(

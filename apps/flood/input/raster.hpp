@@ -37,6 +37,9 @@ class Raster {
   // The values of a window inside the grid, with NaN for NODATA. Heights and depths are in metres.
   std::vector<double> read(const Window& window) const;
 
+  // The same, for a few cells that the scenario fixes. It decodes no others.
+  std::vector<double> sample(const Window& window) const;
+
   // A value that read() gave, as the file holds it.
   double as_stored(double value) const;
 
@@ -54,8 +57,11 @@ class Raster {
  private:
   bool holds_lengths() const { return holds_ == Holds::kHeights || holds_ == Holds::kDepths; }
   void place();
-  std::vector<double> fetch(const Window& stored) const;
-  Decoder& own_decoder() const;
+  using Fetch = std::vector<double> (Decoder::*)(const Window&);
+  std::vector<double> read(const Window& window, Fetch fetch) const;
+  struct Reader;
+  Reader& own_reader(const Window& stored) const;
+  void move_to(Reader& reader, const Window& stored) const;
   void refuse_marks(const Plane<const double>& stored) const;
   void refuse_if_alone(const Plane<const double>& known, Index row, Index column) const;
 
@@ -74,6 +80,8 @@ class Raster {
   // GDAL needs the file open once for each thread. Where that costs too much, they take turns.
   struct Reader {
     StoredBand band;
+    Window cells;                  // of a wide VRT, those that it has
+    std::optional<Mosaic> mosaic;  // and their tiles
     std::optional<Decoder> decoder;
   };
   const std::thread::id opener_ = std::this_thread::get_id();

@@ -13,7 +13,8 @@ namespace flood {
 namespace {
 
 StoredBand open_image(const RasterFile& file) {
-  StoredBand band = open_dataset(file);
+  StoredBand band{.wide = WideVrt::read(file.path)};
+  band.dataset = band.wide ? band.wide->open({}) : open_dataset(file).dataset;
   if (!file.variable.empty()) refuse(file.path, "only netCDF and Zarr have variables");
 
   const int bands = band.dataset->GetRasterCount();

@@ -9,6 +9,7 @@
 
 #include "input/gdal.hpp"
 #include "input/valid_values.hpp"
+#include "input/wide_vrt.hpp"
 #include "input/zarr_chunks.hpp"
 
 namespace flood {
@@ -43,6 +44,7 @@ struct StoredBand {
   bool transposed = false;                // the array, but not the dataset, has x before y
   Index index = 0;                        // among the array's grids
   std::optional<ZarrChunks> chunks;
+  std::optional<WideVrt> wide;  // if set, the dataset has none of its tiles
   // Only one thread at a time may use the dataset, or any of an array's grids.
   std::shared_ptr<std::mutex> turn = std::make_shared<std::mutex>();
 };

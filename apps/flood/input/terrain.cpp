@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/parallel.hpp"
 #include "input/map_units.hpp"
 #include "input/refuse.hpp"
 #include "input/units.hpp"
@@ -63,7 +64,7 @@ double choose_datum(const Raster& raster) {
     const Index row = grid.rows() * (2 * down + 1) / (2 * kSamples);
     const Index left = std::max<Index>(grid.columns() - kSampleColumns, 0) / 2;
     for (const double height :
-         raster.read(grid & Window{row, left, row + 1, left + kSampleColumns})) {
+         raster.sample(grid & Window{row, left, row + 1, left + kSampleColumns})) {
       if (is_height(height)) lowest = std::min(height, lowest.value_or(height));
     }
   }
@@ -144,11 +145,12 @@ Terrain::Terrain(std::shared_ptr<const Raster> raster)
 // first few usually settle it.
 void Terrain::require_on_ground(Field field, const Raster& source,
                                 std::string_view otherwise) const {
-  const auto is_met_in = [field = std::move(field), terrain = raster_](const Window& window) {
+  const auto is_met_in = [field = std::move(field), terrain = raster_](const Window& window,
+                                                                       bool is_sample = false) {
     std::vector<float> values(window.size());
     field(window, values);
     if (std::ranges::count(values, 0) == std::ssize(values)) return false;
-    const std::vector<double> heights = terrain->read(window);
+    const std::vector<double> heights = is_sample ? terrain->sample(window) : terrain->read(window);
     for (std::size_t cell = 0; cell < values.size(); ++cell) {
       if (values[cell] != 0 && !std::isnan(heights[cell])) return true;
     }
@@ -165,7 +167,7 @@ void Terrain::require_on_ground(Field field, const Raster& source,
     const Index piece = (count / 2 + turn * stride) % count;
     const Index top = piece / across * kPieceRows;
     const Index left = piece % across * kPieceColumns;
-    if (is_met_in(grid() & Window{top, left, top + kPieceRows, left + kPieceColumns})) return;
+    if (is_met_in(grid() & Window{top, left, top + kPieceRows, left + kPieceColumns}, true)) return;
   }
   if (count <= kMostPieces) refuse(source.file().path, "{}", otherwise);
   const auto check = [path = source.file().path,
@@ -320,6 +322,14 @@ void Terrain::require_ground_outside(const Field& mask, const Raster& source,
       {{ground_where([](float mark, float /*height*/) { return mark == 0; }),
         ground_where([=](float /*mark*/, float height) { return height >= lake_level; })},
        check});
+}
+
+// Looks in pieces, so that the usual answer costs one small read.
+bool Terrain::has_ground(const Window& window) const {
+  constexpr Index kPiece = 256;
+  return std::ranges::any_of(tiles_of(window, kPiece, kPiece), [&](const Window& piece) {
+    return !std::ranges::all_of(raster_->sample(piece), [](double one) { return std::isnan(one); });
+  });
 }
 
 std::vector<bool> Terrain::ground(const Window& window) const {

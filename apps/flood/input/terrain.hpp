@@ -30,6 +30,7 @@ class Terrain {
 
   // Whether each cell of the window is ground rather than NODATA.
   std::vector<bool> ground(const Window& window) const;
+  bool has_ground(const Window& window) const;  // as Raster::sample
 
   // What the rasters so far must still be searched for, as the grid is too large for one worker.
   const std::vector<Requirement>& open_requirements() const { return *open_; }

@@ -1,5 +1,6 @@
 """A storm surge on a coast with every kind of structure has the same bits however it is run."""
 
+import json
 import re
 import shutil
 import signal
@@ -9,7 +10,7 @@ import pytest
 import xarray
 
 from flood_files.test_on_cluster import results
-from flood_scenarios import NORTH, WEST, read_table, write_raster
+from flood_scenarios import NORTH, UTM, WEST, read_table, write_raster
 from local_cluster import program, run
 
 CELL, HALF, END = 20, 500, 1000
@@ -28,6 +29,10 @@ def write_inputs(folder):
     bed[20:23, :9] = -300
     write_raster(folder / "dem.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
     (folder / "tide.csv").write_text(f"0,0\n{END},1.6\n")
+    line = [[*at(-1, 31), 1.3], [*at(25, 39), 2], [*at(49, 33), 1.6]]
+    (folder / "levee.json").write_text(json.dumps({"type": "LineString", "coordinates": line}))
+    run("ogr2ogr", "-a_srs", f"EPSG:{UTM}", folder / "levee.gpkg", folder / "levee.json")
+    (folder / "gate.csv").write_text(f"0,-5\n{END},-2\n")
     axes = {
         "time": ("time", np.linspace(0, 1200, 7), {"units": "s"}),
         "lat": 51.43 + 0.005 * np.arange(8),
@@ -56,8 +61,8 @@ def scenario(folder, name, duration=END, more=""):
         {more}
         level = [{{edge = "west", level = "tide.csv", open = true, reference_pressure = 1000}}]
         pressure = [{{pressure = {{file = "air.nc", variable = "p"}}}}]
-        levee = [{{points = {[at(-1, 31), at(25, 39), at(49, 33)]}, crest = [1.3, 2, 1.6]}}]
-        weir = [{{points = {[at(15, 5), at(28, 3)]}, crest = -3}}]
+        levee = [{{file = "levee.gpkg"}}]
+        weir = [{{points = {[at(15, 5), at(28, 3)]}, crest = "gate.csv"}}]
         culvert = [{{from = {at(44, 44)}, to = {at(3, 28)}, diameter = 1.5}},
                    {{from = {at(22, 50)}, to = {at(26, 56)}, width = 2, height = 1, flap = true}}]
         breach = [{{box = {at(10, 30) + at(36, 41)}, level = 0.5, duration = 450, bottom = 0.9}},

@@ -288,3 +288,31 @@ def test_a_river_that_leaves_by_a_pipe_is_not_taken_to_be_dammed(lab, pipe):
     assert "could never leave" in lab.refusal(grid, **river)
     out = lab.run(grid, **river, **{kind: [keys | {"from": [89, 3], "to": [111, 3]}]})
     check([near("discharge", out.structure(f"{kind} 1").values[-1], 2, 0.02)])
+
+
+def test_a_barrier_shuts_a_surge_out_of_its_bay(lab):
+    grid = Grid(40, 5, 10)
+    out = lab.run(
+        grid,
+        terrain=0 * grid.x + 95,
+        manning=0.03,
+        initial_level=100,
+        duration=9000,
+        gauge_every=3000,
+        level=[
+            {
+                "edge": "west",
+                "level": Series([0, 1000, 3000, 5000, 9000], [100, 100, 103, 100, 101]),
+                "open": True,
+            }
+        ],
+        weir=[
+            {
+                "points": [[200, 60], [210, -10]],
+                "crest": Series([0, 900, 5000, 5900, 9000], [95, 104, 104, 95, 95]),
+            }
+        ],
+        gauge=[{"name": "bay", "x": 395, "y": 25}],
+    )
+    _, shut, _, reopened = out.gauge("bay").values - 100
+    check([small("shut", abs(shut), 1e-4), near("open again", reopened, 1, 0.03), conserved(out)])

@@ -46,7 +46,8 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
   for (std::size_t number = 0; number < problem.levees.size(); ++number) {
     const Levee& levee = problem.levees[number];
     for (const Crest& crest : levee.crests)
-      pieces.push_back({crest.face, crest.height, levee.coefficient * crest.length, number});
+      pieces.push_back({crest.face, levee.gate ? kWall : crest.height,
+                        levee.coefficient * crest.length, number});
   }
   const auto place = [](const CellFace& at) { return std::tuple(at.row, at.column, at.is_south); };
   std::ranges::stable_sort(
@@ -61,13 +62,15 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
 
 }  // namespace
 
-Levees::Levees(const Problem& problem) : breaches_(problem), pieces_(highest_pieces(problem)) {}
+Levees::Levees(const Problem& problem)
+    : problem_(problem), breaches_(problem), pieces_(highest_pieces(problem)) {}
 
 void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                                const Window& cells, const auto& action) const {
   pieces_.for_each_in(cells, [&](const Piece& piece) {
-    const float crest =
-        piece.may_sink ? breaches_.lowered(piece, piece.height, nodes, tick.end()) : piece.height;
+    const std::optional<Series>& gate = problem_.levees[piece.levee].gate;
+    float crest = gate ? static_cast<float>(gate->at(tick.end())) : piece.height;
+    if (piece.may_sink) crest = breaches_.lowered(piece, crest, nodes, tick.end());
     if (crest > *ground.bed.at(piece.row, piece.column) &&
         crest > *ground.bed.at(piece.next_row(), piece.next_column()))
       action(piece, crest);

@@ -9,7 +9,7 @@ namespace flood {
 // gets the flow of a weir in place of the scheme's.
 class Levees {
  public:
-  // Of all that lie on a face, the highest.
+  // Of all that lie on a face, a gate, or else the highest.
   struct Piece : CellFace {
     float height = 0;
     float coefficient = 0;  // for the face's whole width
@@ -34,6 +34,7 @@ class Levees {
   void for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                          const Window& cells, const auto& action) const;
 
+  const Problem& problem_;
   Breaches breaches_;
   ByCell<Piece> pieces_;
 };

@@ -36,6 +36,7 @@ struct Levee {
   std::string name;
   std::vector<Crest> crests;
   float coefficient = 1.705F;  // the free flow in m2/s for a head of 1 m, here of a broad crest
+  std::optional<Series> gate;  // if set, the height of all its crests
 };
 
 struct Pump {

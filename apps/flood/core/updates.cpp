@@ -16,6 +16,9 @@ std::vector<Series*> series_of(Problem& problem) {
   for (Level& level : problem.levels) {
     for (LevelPoint& point : level.points) all.push_back(&point.level);
   }
+  for (Levee& levee : problem.levees) {
+    if (levee.gate) all.push_back(&*levee.gate);
+  }
   for (Pipe& pipe : problem.pipes) {
     if (auto* pump = std::get_if<Pump>(&pipe.kind)) all.push_back(&pump->discharge);
   }

@@ -27,6 +27,7 @@ CrestLine line_in_scenario(const Section& section) {
     line.points.y.push_back(y);
   }
   const std::size_t count = line.points.x.size();
+  if (is_gate(section)) return {line.points, std::vector(count, kGreatestHeight)};
   for (const double crest : section.numbers("crest"))
     line.crests.push_back(checked_crest(crest, 1, section.place("crest")));
   if (line.crests.size() == 1) line.crests.resize(count, line.crests[0]);

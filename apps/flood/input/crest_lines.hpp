@@ -11,6 +11,11 @@ struct CrestLine {
   std::vector<double> crests;  // m at each point
 };
 
+// Whether its crest is a series. Its line then stands as high as any can.
+inline bool is_gate(const Section& section) {
+  return section.has("points") && section.names_file("crest");
+}
+
 // From a section's `points` or `file`, and its `crest`. Throws InputError.
 std::vector<CrestLine> crest_lines(const Section& section, const Terrain& terrain,
                                    Fingerprint& fingerprint);

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 Series checked(Series series, const Quantity& quantity, const std::string& place) {
   const auto [least, peak] = std::ranges::minmax(series.values);
-  if (&quantity == &kLevel) {
+  if (quantity.subject == Subject::kLevel) {
     for (const double level : series.values) check_level(level, place);
   } else if (!quantity.can_be(least) || !quantity.can_be(peak)) {
     refuse(place, "{}", quantity.objection_to(quantity.can_be(least) ? peak : least));
@@ -36,7 +36,7 @@ Series adjusted(Series series, const Adjustment& adjustment, const Quantity& qua
   if (adjustment.changes_nothing()) return series;
   for (double& value : series.values) {
     value = quantity.least < 0 ? adjustment(value) : adjustment.from_zero(value);
-    if (!quantity.can_be(value) || (&quantity == &kLevel && !is_height(value)) ||
+    if (!quantity.can_be(value) || (quantity.subject == Subject::kLevel && !is_height(value)) ||
         (&quantity == &kRainRate && value > kHeaviestRain))
       refuse(place, "with its factor and offset, the {} would reach {:.6g} {}. Make them smaller.",
              quantity.name, value, quantity.measure.unit);
@@ -143,7 +143,7 @@ Series FeedReader::series(const Section& section, const Quantity& quantity,
   };
   const std::string_view key = quantity.key;
   Feed feed{.per_unit = &quantity == &kRainRate ? kRateInMetresPerSecond : 1,
-            .datum = &quantity == &kLevel ? datum_ : 0};
+            .datum = quantity.subject == Subject::kLevel ? datum_ : 0};
   if (!section.names_file(key)) {
     return feed.for_model(
         adjust(checked(Series::constant(section.number(key)), quantity, section.place(key))));

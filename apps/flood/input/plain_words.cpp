@@ -25,7 +25,7 @@ constexpr std::array kWords{
     R"([ymdtj]{2,4}([-/.]?[ymdtj]{2,4}){2}(t?hh:?mm(:?ss)?)?|hh(24)?:?m[mi](:?ss)?)",
     R"((q|(in|out|stream)?flows?|discharge|abfluss|afvoer|caudal|d(e|é)bit)([ _]?[1-9])?|river|rate)",
     R"((h|z|wl|eta|(water|sea)?levels?|stage|tide|height|elevation|pegel|wasserstand|waterstand|)"
-    R"(nivel|niveau)([ _]?[1-9])?|water|sea|surface)",
+    R"(nivel|niveau)([ _]?[1-9])?|water|sea|surface|crest|gate)",
     R"(i|rain(fall)?|precip(itation)?|rate|intensity)",
     R"((wind)?speed|wind|ws|wspd|ff|[uv](10)?|(east|north)(ward)?)",
     R"((wind)?dir(ection)?|wind|wd|wdir|dd)",

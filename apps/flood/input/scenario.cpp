@@ -164,7 +164,8 @@ class Reader {
   void read_structures() {
     for (const char* kind : {"levee", "weir"}) {
       each(kind, {"points", "file", "crest", "coefficient", "name"}, [&](const Section& section) {
-        Levee& levee = problem_.levees.emplace_back(read_levee(section, terrain(), fingerprint_));
+        Levee& levee =
+            problem_.levees.emplace_back(read_levee(section, terrain(), feeds(), fingerprint_));
         levee.name = structure_name(section, kind);
         of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
       });

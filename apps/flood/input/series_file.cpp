@@ -183,7 +183,8 @@ class SeriesReader {
         refuse(place, "times must rise, but {} follows {}", rows_[row].cell(table_.time_column),
                rows_[row - 1].cell(table_.time_column));
       }
-      if (&quantity_ == &kLevel && std::abs(value - series.values[row - 1]) > kGreatestLevelJump) {
+      if (quantity_.subject == Subject::kLevel &&
+          std::abs(value - series.values[row - 1]) > kGreatestLevelJump) {
         refuse(
             place,
             "the level jumps from {} to {} m. Delete a row that marks missing data, or check the "

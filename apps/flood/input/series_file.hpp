@@ -34,6 +34,8 @@ inline constexpr Quantity kLevel{"level",
                                  Subject::kLevel,
                                  Series::Between::kLinear,
                                  -std::numeric_limits<double>::infinity()};
+inline constexpr Quantity kCrest{"crest",         "crest",        kHeights,
+                                 Subject::kLevel, kLevel.between, kLevel.least};
 inline constexpr Quantity kRainRate{"rain rate", "rate", kRainRates, Subject::kRain,
                                     Series::Between::kHeld};
 // These reach a little beyond the records.

@@ -117,8 +117,10 @@ float highest_ground(const Field& bed, const Window& cells) {
 
 }  // namespace
 
-Levee read_levee(const Section& section, const Terrain& terrain, Fingerprint& fingerprint) {
+Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
+                 Fingerprint& fingerprint) {
   Levee levee;
+  if (is_gate(section)) levee.gate = feeds.series(section, kCrest);
   if (section.has("coefficient")) {
     levee.coefficient =
         positive_up_to(section, "coefficient", 2.5,

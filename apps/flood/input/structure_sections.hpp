@@ -6,7 +6,8 @@
 
 namespace flood {
 
-Levee read_levee(const Section& section, const Terrain& terrain, Fingerprint& fingerprint);
+Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
+                 Fingerprint& fingerprint);
 Pipe read_culvert(const Section& section, const Terrain& terrain);
 Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds);
 Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,

@@ -45,6 +45,6 @@ int main(int argc, char** argv) {
   try {
     if (const auto options = flood::parse_options(argc, argv)) flood::run(job, *options);
   } catch (const flood::InputError& error) {
-    job.fail(error.what());
+    job.refuse(error.what());
   }
 }

@@ -49,7 +49,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
   Options options{.seed = kDefaultSeed};
   CLI::App app("Forecasts a river or coastal flood.");
   auto* scenario = app.add_option("scenario", options.scenario, "A scenario file");
-  auto* out = app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
+  app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
   app.add_option("--repeat", options.repeat,
                  "An earlier run's forcing_used.csv, to get its bits again")
       ->type_name("FILE")
@@ -58,6 +58,10 @@ std::optional<Options> parse_options(int argc, char** argv) {
   app.add_option("--set", settings, "A value in place of the scenario's, as inflow.1.factor=1.2")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false)
+      ->needs(scenario);
+  bool only_checks = false;
+  app.add_flag("--check", only_checks,
+               "List all mistakes, or else what the run will take, and run nothing")
       ->needs(scenario);
   // It saves about 7 bytes of disk a cell, but leaves no state for a hot start. It is for trials on
   // machines whose disks cannot hold the rasters: see journal/flood-loading.md.
@@ -79,7 +83,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
   app.add_option("--instruction-set", options.instruction_set,
                  "The vectors to use (default: the widest); all give the same result")
       ->check(CLI::IsMember(kernel::instruction_sets()));
-  scenario->needs(out)->excludes(synthetic);
+  scenario->excludes(synthetic);
   synthetic->needs(cells, steps);
   for (CLI::Option* option : {cells, steps, seed}) option->needs(synthetic);
 
@@ -95,6 +99,13 @@ std::optional<Options> parse_options(int argc, char** argv) {
     throw InputError("give a scenario file and --out DIR, or --synthetic wet|basin");
   }
   options.settings = settings_of(settings);
+  if (only_checks) {
+    fmt::print("{}", gis().check_scenario({options.scenario, options.repeat, options.settings},
+                                          usable_cores()));
+    return std::nullopt;
+  }
+  if (!options.scenario.empty() && options.out.empty())
+    throw InputError("a scenario requires --out DIR, or --check");
   return options;
 }
 

@@ -22,7 +22,7 @@ struct Options {
   std::string instruction_set;  // empty for the widest
 };
 
-// Throws InputError. Returns nothing if it has printed the help instead.
+// Throws InputError. Returns nothing if it has printed the help, or done all of --check.
 std::optional<Options> parse_options(int argc, char** argv);
 
 // From the values of --set. Throws InputError.

@@ -11,7 +11,8 @@ namespace flood {
 // One of FinalCells.
 struct FinalCell {
   float bed, depth, east, south, east_velocity, south_velocity;
-  float greatest_depth, arrival_time, greatest_speed, greatest_hazard, peak_time, time_flooded;
+  float greatest_depth, arrival_time, greatest_speed, greatest_hazard, peak_time, time_flooded,
+      breached_bed;
 };
 
 // What a forecast hands over.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/deadline.hpp"
+#include "cluster/loading_notice.hpp"
 #include "cluster/meetings.hpp"
 #include "cluster/migration/predecessor.hpp"
 #include "cluster/scenario_digest.hpp"
@@ -19,7 +21,9 @@ class Forecast {
            std::optional<polder::Point<2>> frame_chunk, Bulletins* bulletins)
       : job_(job),
         asked_duration_(given.duration),
-        updates_(given),
+        loading_(job.rank() == kEditor && !given.feeds.empty() ? std::make_unique<LoadingNotice>()
+                                                               : nullptr),
+        updates_(loading_ ? loading_->watched(given) : given),
         problem_(updates_.problem()),
         fields_(job, problem_, exchange_every, keeps_results),
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
@@ -31,8 +35,12 @@ class Forecast {
         soundings_(job.list<Index>("soundings")),
         from_{given.start_time} {
     if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
-    if (!problem_.feeds.empty()) meetings_.emplace(job, updates_, recorder_.get(), bulletins);
-    show_progress(from_.time);
+    if (problem_.feeds.empty()) return;
+    meetings_.emplace(job, updates_, recorder_.get(), bulletins);
+    deadline_.emplace(job, problem_, fields_).show(from_.time);
+    if (loading_)
+      loading_->set_own_cells(problem_.grid().size() * fields_.stencil().threads() /
+                              deadline_->cores());
   }
 
   void start() {
@@ -46,6 +54,7 @@ class Forecast {
     }
     fields_.check_requirements(job_, problem_);
     if (meetings_) meetings_->begin();
+    if (deadline_) deadline_->begin();
     if (frames_) frames_->write(from_.time, true);
   }
 
@@ -107,8 +116,9 @@ class Forecast {
 
  private:
   // A made-up forecast is one counted loop, from which the runtime can tell the time left.
-  void show_progress(double time) const {
-    if (meetings_) job_.show_progress(time, problem_.duration, "s simulated", problem_.start_time);
+  void show_progress(double time) {
+    loading_.reset();
+    if (deadline_) deadline_->show(time);
   }
 
   // The first review will see the currents.
@@ -120,7 +130,9 @@ class Forecast {
 
   // Of the problem as it is now.
   Stretch& stretch() {
-    return stretch_ ? *stretch_ : stretch_.emplace(problem_, fields_, recorder_.get(), found_here_);
+    return stretch_ ? *stretch_
+                    : stretch_.emplace(problem_, fields_, recorder_.get(), found_here_,
+                                       [this](double time) { show_progress(time); });
   }
 
   // Up to the next frame or the period's end, for which all machines must reach the same step.
@@ -143,6 +155,7 @@ class Forecast {
       step.sum_each(soundings_, step.get(found_here_).depths.counts);
       step.set(found_here_, {});
       if (meetings_) meetings_->look(step, clock.time());
+      if (deadline_) deadline_->look(step);
     }
     Soundings depths;
     std::ranges::copy(outer.get(soundings_), depths.counts.begin());
@@ -167,6 +180,7 @@ class Forecast {
 
   polder::Job& job_;
   double asked_duration_;  // by the scenario as it is now
+  std::unique_ptr<LoadingNotice> loading_;
   Updates updates_;
   const Problem& problem_;
   Fields fields_;
@@ -181,6 +195,7 @@ class Forecast {
   std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;
   std::optional<Meetings> meetings_;
+  std::optional<Deadline> deadline_;
 };
 
 }  // namespace

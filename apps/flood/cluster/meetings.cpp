@@ -65,7 +65,7 @@ void Meetings::look(const Step& step, double now) {
       return news.rows;
     });
     if (rows.empty() && updates_.taken().empty()) {
-      step.fail(refusals.empty() ? "a live file was refused. Run again" : refusals.front());
+      step.refuse(refusals.empty() ? "a live file was refused. Run again" : refusals.front());
     }
     tell(refusals);
     due = step.observe([&] {

@@ -158,7 +158,7 @@ class ResultWriter::Writing {
     std::vector<Order> orders = step.get(kept_.orders_);
     for (const Order& order : orders) {
       if (packed(step).at(order.block).sizes == order.sizes) continue;
-      step.fail("the machines compress results differently. Install the same libraries on all.");
+      step.refuse("the machines compress results differently. Install the same libraries on all.");
     }
     return orders;
   }

@@ -7,8 +7,13 @@
 namespace flood {
 
 Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
-                 polder::State<Evidence> found)
-    : problem_(problem), fields_(fields), recorder_(recorder), found_(found), model_(problem) {}
+                 polder::State<Evidence> found, std::function<void(double time)> has_reached)
+    : problem_(problem),
+      fields_(fields),
+      recorder_(recorder),
+      found_(found),
+      has_reached_(std::move(has_reached)),
+      model_(problem) {}
 
 void Stretch::take(const Clock& clock, Index steps) {
   clock_ = clock;
@@ -91,6 +96,7 @@ void Stretch::settle(const polder::Step& step, Index end) {
   for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
     found += noted_.begin()->second;
   }
+  if (terms(end - 1)) has_reached_(terms(end - 1)->tick.end());
   prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
   step.set(found_, found);
   if (recorder_) recorder_->settle(step, origin_, end);

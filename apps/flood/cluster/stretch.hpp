@@ -12,8 +12,9 @@ namespace flood {
 class Stretch {
  public:
   // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
+  // `has_reached` hears of each superstep's end.
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
-          polder::State<Evidence> found);
+          polder::State<Evidence> found, std::function<void(double time)> has_reached);
 
   // Takes the clock's next `steps` steps.
   void take(const Clock& clock, Index steps);
@@ -29,6 +30,7 @@ class Stretch {
   const Fields& fields_;
   Recorder* recorder_;
   polder::State<Evidence> found_;
+  std::function<void(double time)> has_reached_;
   Model model_;
 
   Clock clock_;                             // after the last step that was prepared

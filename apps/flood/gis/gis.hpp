@@ -12,6 +12,7 @@ namespace flood {
 // recover, so they live in a module that a synthetic run without results never opens.
 struct Gis {
   Scenario (*read_scenario)(const ScenarioSource& source);
+  std::string (*check_scenario)(const ScenarioSource& source, int threads);
 
   // Call it before the forecast, so that a folder which cannot be written fails at once.
   void (*prepare_folder)(const std::filesystem::path& folder);

@@ -58,8 +58,8 @@ class Reader {
     scenario_.title = std::move(title);
     read_top(record);
     read_sections();
-    mistakes_.refuse_if_any();
-    problem_.requirements = outflow_requirements(scenario_, outflow_places_);
+    if (!terrain_) return std::move(scenario_);
+    if (!mistakes_.any()) problem_.requirements = outflow_requirements(scenario_, outflow_places_);
     const std::vector<Requirement>& of_rasters = terrain().open_requirements();
     problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
                                  of_rasters.end());
@@ -67,8 +67,9 @@ class Reader {
       problem_.requirements.insert(problem_.requirements.begin(),
                                    sites_on_ground(sites_, terrain()));
     std::ranges::move(of_structures_, std::back_inserter(problem_.requirements));
-    if (surge_) surge_->finish();
-    if (top_.has("initial_state")) read_earlier_nodes(scenario_);
+    if (surge_) attempt([&] { surge_->finish(); });
+    if (!mistakes_.any() && top_.has("initial_state"))
+      attempt([&] { read_earlier_nodes(scenario_); });
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -465,9 +466,15 @@ void add_files(const toml::node& node, const std::filesystem::path& folder,
 }  // namespace
 
 Scenario read_scenario(const ScenarioSource& source) {
+  Mistakes mistakes;
+  Scenario scenario = read_scenario_despite(mistakes, source);
+  mistakes.refuse_if_any();
+  return scenario;
+}
+
+Scenario read_scenario_despite(Mistakes& mistakes, const ScenarioSource& source) {
   const std::filesystem::path& file = source.file;
   toml::table table = parse(file);
-  Mistakes mistakes;
   for (const Setting& setting : source.settings) mistakes.attempt([&] { apply(setting, table); });
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.

@@ -68,4 +68,7 @@ struct ScenarioSource {
 // then. Both throw InputError, which here has a line for each mistake.
 Scenario read_scenario(const ScenarioSource& source);
 
+// The same, but it only notes its mistakes, and leaves out the parts that have any.
+Scenario read_scenario_despite(class Mistakes& mistakes, const ScenarioSource& source);
+
 }  // namespace flood

@@ -13,6 +13,8 @@
 namespace polder {
 namespace {
 
+constexpr Duration kLeastTimeForPace = std::chrono::seconds(1);
+
 // An agent that waits for a core holds up all of its workers, and their peers. But workers yield to
 // every other program too, so they yield much only where many of them crowd the agent.
 constexpr int kNiceness = 3;
@@ -292,9 +294,11 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
 void Workers::note_progress(const from_worker::Account& account) {
   if (const std::optional<ShownProgress>& shown = account.shown) {
     const bool is_same_way = shown_ && shown_->start == shown->start && shown_->end == shown->end &&
-                             shown_->unit == shown->unit;
+                             shown_->unit == shown->unit &&
+                             shown_->work_done.has_value() == shown->work_done.has_value();
     if (!is_same_way) {
       first_.reset();
+      recent_.clear();
       furthest_ = {};
     }
     if (!is_same_way || shown->fraction_done() > shown_->fraction_done()) shown_ = shown;
@@ -303,15 +307,21 @@ void Workers::note_progress(const from_worker::Account& account) {
   if (fraction_done <= furthest_.fraction_done) return;
   furthest_ = {fraction_done, std::chrono::steady_clock::now()};
   if (!first_) first_ = furthest_;
+  constexpr int kMostMilestones = 32;
+  const Duration half = (furthest_.time - first_->time) / 2;
+  if (recent_.empty() || furthest_.time - recent_.back().time > half / kMostMilestones)
+    recent_.push_back(furthest_);
+  while (recent_.size() > 1 && furthest_.time - recent_[1].time > std::max(half, kLeastTimeForPace))
+    recent_.pop_front();
 }
 
-// The pace so far includes the time lost to faults, as the time to come will.
+// The pace leaves out a slow start, but includes the time lost to faults, as the time to come will.
 std::optional<Forecast> Workers::forecast() const {
   if (!first_) return std::nullopt;
   Forecast forecast{furthest_.fraction_done};
-  const Duration elapsed = furthest_.time - first_->time;
-  if (elapsed >= std::chrono::seconds(1)) {
-    const double done = furthest_.fraction_done - first_->fraction_done;
+  const Duration elapsed = furthest_.time - recent_.front().time;
+  if (elapsed >= kLeastTimeForPace) {
+    const double done = furthest_.fraction_done - recent_.front().fraction_done;
     const double times_longer = std::min((1 - furthest_.fraction_done) / done, 1e6);
     forecast.time_left = std::chrono::duration_cast<Duration>(elapsed * times_longer);
   }

@@ -108,6 +108,7 @@ class Workers {
   std::map<Rank, TimeSpent> spent_by_ended_;
   std::set<std::string> hints_;
   std::optional<Milestone> first_;
+  std::deque<Milestone> recent_;  // some, from the middle of the time since the first on
   Milestone furthest_;
   std::optional<ShownProgress> shown_;
   std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`

@@ -202,6 +202,28 @@ void account_for_disks(JobStatus& job, const fs::path& directory) {
   if (job.ending) job.ending = halt;
 }
 
+// A machine whose program says how much of the work is done counts above all others.
+void merge_progress(JobStatus& job) {
+  using Standing = std::optional<std::pair<bool, double>>;
+  Standing of_forecast;
+  Standing of_shown;
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    const bool knows_work = report.shown && report.shown->work_done;
+    if (report.shown && std::pair(knows_work, report.shown->fraction_done()) > of_shown) {
+      of_shown = {knows_work, report.shown->fraction_done()};
+      job.shown = report.shown;
+    }
+    // Of the others, the slowest sets the pace. One that has just joined cannot tell it yet.
+    if (!machine.present || machine.paused || !report.forecast || !report.forecast->time_left)
+      continue;
+    const std::pair standing(knows_work, (knows_work ? 1 : -1) * report.forecast->fraction_done);
+    if (standing <= of_forecast) continue;
+    of_forecast = standing;
+    job.forecast = report.forecast;
+  }
+}
+
 }  // namespace
 
 JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held) {
@@ -212,16 +234,8 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
     job.saved = std::max(job.saved, report.status.saved);
     job.job_save = std::max(job.job_save, report.status.job_save);
     job.resumed_from = std::max(job.resumed_from, report.status.resumed_from);
-    // The slowest machine sets the pace. One that has just joined cannot tell it yet.
-    if (machine.present && !machine.paused && report.forecast && report.forecast->time_left &&
-        (!job.forecast || report.forecast->fraction_done < job.forecast->fraction_done)) {
-      job.forecast = report.forecast;
-    }
-    if (report.shown &&
-        (!job.shown || report.shown->fraction_done() > job.shown->fraction_done())) {
-      job.shown = report.shown;
-    }
   }
+  merge_progress(job);
   if (!job.machines.empty()) {
     std::optional<Superstep> slowest;
     for (const Pod pod : job.shape.pods(kJobLevel, Pod{})) {

@@ -46,12 +46,8 @@ toml::table parse(const std::filesystem::path& file) {
 class Reader {
  public:
   Reader(const toml::table& table, const std::filesystem::path& file, Mistakes& mistakes)
-      : mistakes_(mistakes), top_(table, file, "a scenario") {
-    // As parsed, so that comments and layout do not count. The duration is a feed.
-    toml::table fixed = table;
-    fixed.erase("duration");
-    fingerprint_.add((std::ostringstream() << fixed).str());
-    fixed_ = std::move(fixed);
+      : mistakes_(mistakes), fixed_(table), top_(table, file, "a scenario") {
+    fixed_.erase("duration");  // which is a feed
   }
 
   Scenario read(std::string title, const std::filesystem::path& record) {
@@ -114,6 +110,8 @@ class Reader {
                           "breach",        "record",    "netcdf",        "normal_water"});
     });
     attempt([&] { read_terrain(); });
+    // As parsed, so that comments and layout do not count. Saves depend on the order of the parts.
+    fingerprint_.add((std::ostringstream() << fixed_).str());
     attempt([&] { scenario_.start = start_of(top_); });
     attempt([&] { read_manning(); });
     attempt([&] { read_initial_water(); });

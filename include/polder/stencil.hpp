@@ -209,6 +209,14 @@ struct Rules {
   Index period = 0;
   std::function<void(const Step&, Index end)> survey;
   std::function<bool(const Step&, Index end)> review;
+
+  // A cell keeps its values if all cells within this many rest, although the kernel reads further.
+  Index rest_reach = 0;
+
+  // What rested in the last advance still does, and need not be stepped once more for its records.
+  // It saves a pass over all resting cells (journal/stencil-task-graph.md). It is off because a
+  // program may change its kernel. Turn it on where one advance goes on with the rules of the last.
+  bool rest_lasts = false;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -330,6 +338,8 @@ class Stencil {
     core::RawRules raw{
         untyped(rules.kernel), untyped(rules.rests), {}, rules.watches, untyped(rules.watch)};
     raw.reach = rules.reach;
+    raw.rest_reach = rules.rest_reach;
+    raw.rest_lasts = rules.rest_lasts;
     if (rules.prepare) {
       raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
         std::vector<Box<3>> stirred;

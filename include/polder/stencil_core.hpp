@@ -178,6 +178,8 @@ struct RawRules {
   Index period = 0;
   std::function<void(Iteration, Index end)> survey;
   std::function<bool(Iteration, Index end)> review;
+  Index rest_reach = 0;
+  bool rest_lasts = false;
 };
 
 class Stencil {

@@ -2,20 +2,34 @@
 
 #include <cstring>
 
+#include "model/errors.hpp"
+
 namespace polder::stencil {
+
+void BoundaryCopy::reserve() {
+  std::size_t bytes = 0;
+  for (const core::FieldSpec& field : storage_.fields()) {
+    if (field.kind != core::FieldKind::kConstant)
+      bytes += field.outside.size() * storage_.cells().size();
+  }
+  if (bytes > memory_.size()) memory_.resize(bytes);
+}
 
 void BoundaryCopy::add(const Box3& box, Index steps_ahead) {
   const core::RawSlice slice = storage_.slice(box, steps_ahead);
   for (std::size_t field = 0; field < storage_.fields().size(); ++field) {
     if (storage_.fields()[field].kind == core::FieldKind::kConstant) continue;
     const std::size_t size = storage_.element_bytes(field);
-    const std::size_t end = used_bytes_ + box.size() * size;
-    if (end > memory_.size()) memory_.resize(2 * end);
+    std::unique_lock lock(mutex_);
     pieces_.push_back({field, box, used_bytes_});
+    std::byte* copy = memory_.data() + used_bytes_;
+    used_bytes_ += box.size() * size;
+    POLDER_ASSERT(used_bytes_ <= memory_.size());
+    lock.unlock();
     for_each_row(box, [&](const Point3& first) {
-      copy_if_different(slice.now[field] + slice.addressing.offset(first) * size,
-                        memory_.data() + used_bytes_, box.extent(2) * size);
-      used_bytes_ += box.extent(2) * size;
+      copy_if_different(slice.now[field] + slice.addressing.offset(first) * size, copy,
+                        box.extent(2) * size);
+      copy += box.extent(2) * size;
     });
   }
 }

@@ -10,7 +10,10 @@ class BoundaryCopy {
  public:
   explicit BoundaryCopy(const FieldStorage& storage) : storage_(storage) {}
 
-  // Of every field and record, so many steps after the storage's present.
+  // Makes room for all of the storage's cells. It takes no memory until that is used.
+  void reserve();
+
+  // Of every field and record, so many steps after the storage's present. Any thread may call it.
   void add(const Box3& box, Index steps_ahead);
   void put_back() const;  // as the storage's present
   void clear();           // keeps the memory, since fresh pages are dear
@@ -27,6 +30,7 @@ class BoundaryCopy {
 
   const FieldStorage& storage_;
   std::vector<Piece> pieces_;
+  std::mutex mutex_;
   Pages memory_;
   std::size_t used_bytes_ = 0;
 };

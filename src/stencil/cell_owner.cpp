@@ -47,11 +47,16 @@ void CellOwner::hold(const Box3& needed) {
   if (storage_.is_laid_out() && storage_.cells().covers(needed)) return;
   storage_.hold(grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3)));
   rest_map_.cover_storage();
+  boundary_copy_.reserve();
+}
+
+void CellOwner::begin_advance(const core::RawRules& rules) {
+  rest_map_.begin_advance();
+  if (!rules.rest_lasts) forget_rest();
 }
 
 core::RawSlice CellOwner::own() {
   hold(box());
-  rest_map_.forget(box());
   core::RawSlice slice = storage_.slice(box());
   slice.next = slice.now;
   slice.purpose = core::RawSlice::Purpose::kOwn;
@@ -75,6 +80,8 @@ void CellOwner::turn_back() {
   boundary_copy_.put_back();
   boundary_copy_.clear();
   pyramids_.clear();
+  sweeps_.drop_all();
+  forget_rest();
 }
 
 void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& after) {
@@ -99,7 +106,8 @@ std::vector<Bytes> CellOwner::pack_cells(Packer& packer) {
 void CellOwner::load(PlannerTree::State plans, Bytes cells, Bytes networks) {
   itinerary_ = plans.itinerary;
   planners_.value().restore(std::move(plans));
-  own();
+  lay_out();
+  forget_rest();
   const Manifest whole{{}, box(), box()};
   unpack(storage_, 0, {&whole, 1}, cut_into_forms(storage_, whole, cells), threads_);
   networks_.unpack({grid_, 0, box(), box()}, networks);

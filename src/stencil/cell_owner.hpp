@@ -5,6 +5,7 @@
 #include "stencil/packed_cells.hpp"
 #include "stencil/planner_tree.hpp"
 #include "stencil/run_ahead.hpp"
+#include "stencil/sweep_graph.hpp"
 
 namespace polder::stencil {
 
@@ -31,8 +32,9 @@ class CellOwner {
   core::RawSlice own();
   void load_constants() { storage_.load_constants(); }
 
-  // The next rules may see rest elsewhere.
-  void forget_rest() { rest_map_.forget(storage_.cells()); }
+  // Once cells may have changed. Any thread may call it.
+  void forget_rest() { rest_map_.forget(); }
+  void begin_advance(const core::RawRules& rules);
 
   // With their exchanges. Cuts may jump only where no team can have run ahead.
   void take(const Stint& stint);
@@ -64,7 +66,6 @@ class CellOwner {
   Grid grid_;
   Index stride_;
   Threads threads_;
-  Threads waiters_{2};                   // one waits for an exchange, while the other runs ahead
   std::optional<PlannerTree> planners_;  // none in a hand-over
   Itinerary itinerary_;                  // of the present leg
   PaceMeter meter_;
@@ -74,7 +75,9 @@ class CellOwner {
   std::deque<Pyramid> pyramids_;  // of the legs that are prepared, from the present one
   BoundaryCopy boundary_copy_{storage_};
   Packer packer_;
-  Index legs_taken_ = 0;
+  Tally tally_;
+  Setting setting_{storage_, boundary_copy_, tally_, grid_};
+  SweepGraph sweeps_{setting_, rest_map_, threads_};
   bool watches_reach_ = is_set(kCheckReachVariable);
 };
 

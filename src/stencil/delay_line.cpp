@@ -38,7 +38,7 @@ Point3 DelayLine::place_at(Index age) const {
 }
 
 std::vector<Index> DelayLine::births_in(const Passage& passage) const {
-  const auto& [grid, steps, box, next] = passage;
+  const auto& [grid, steps, box, next, steps_ahead] = passage;
   if (overlap(path_, overlap(box, grid.origin_of(next, steps))).empty()) return {};
   const Frustum pyramid = Zones(grid, steps).pyramid(box);
   const Index earshot = source_ == target_ ? 1 : 0;  // a node is read by all cells in reach
@@ -51,7 +51,7 @@ std::vector<Index> DelayLine::births_in(const Passage& passage) const {
         steps_after_hearing < 0
             ? next.contains(place_at(steps - birth))
             : grid.origin_of(next, steps_after_hearing + earshot).contains(target_);
-    if (is_had && is_needed) births.push_back(birth);
+    if (is_had && is_needed) births.push_back(steps_ahead + birth);
   }
   return births;
 }

@@ -17,6 +17,7 @@ struct Passage {
   Index steps = 0;
   Box3 box;
   Box3 next;
+  Index steps_ahead = 0;  // of the present, at its start
 };
 
 class DelayLine {

@@ -9,7 +9,8 @@
 
 namespace polder::stencil {
 
-Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, Networks& networks)
+Exchange::Exchange(const Zones& zones, Index steps_ahead, const Itinerary& itinerary,
+                   Networks& networks)
     : networks_(networks), boxes_{itinerary.own.box}, to_itself_{itinerary.own.rank, {Bytes{}}} {
   const Grid& grid = zones.grid();
   const Index steps = zones.steps();
@@ -23,10 +24,12 @@ Exchange::Exchange(const Zones& zones, const Itinerary& itinerary, Networks& net
       return shifts;
     };
     for (const Point3& shift : shifts_of_sender(own, other)) {
-      out_.add(other.rank, {grid, steps, own.box, shifted(other.next, minus({}, shift))});
+      out_.add(other.rank,
+               {grid, steps, own.box, shifted(other.next, minus({}, shift)), steps_ahead});
     }
     for (const Point3& shift : shifts_of_sender(other, own)) {
-      in_.add(other.rank, {grid, steps, boxes_.emplace_back(shifted(other.box, shift)), own.next});
+      in_.add(other.rank,
+              {grid, steps, boxes_.emplace_back(shifted(other.box, shift)), own.next, steps_ahead});
     }
   }
 }

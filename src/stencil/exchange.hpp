@@ -9,7 +9,8 @@ namespace polder::stencil {
 
 class Exchange {
  public:
-  Exchange(const Zones& zones, const Itinerary& itinerary, Networks& networks);
+  // The leg begins `steps_ahead` of the networks' present.
+  Exchange(const Zones& zones, Index steps_ahead, const Itinerary& itinerary, Networks& networks);
 
   std::span<const Manifest> outgoing() const { return out_.manifests; }
   std::span<const Manifest> incoming() const { return in_.manifests; }

@@ -24,17 +24,18 @@ Box3 Blocks::cells_of(const Box3& blocks) const {
 FirstActiveSteps::FirstActiveSteps(const Grid& grid, const Box3& covered,
                                    std::span<const Point3> moving, Index steps)
     : blocks_(grid), covered_(covered), first_steps_(covered.size(), kNever), steps_(steps) {
-  if (moving.empty()) return;
+  if (std::ssize(moving) == covered.size()) first_steps_.clear();
+  if (moving.empty() || all_move()) return;
   for (const Point3& block : moving) {
     if (covered.contains(block)) first_steps_[ordinal_in(covered, block)] = 0;
   }
-  for (std::size_t axis = grid.first_axis; axis < 3; ++axis) spread(axis, grid.reach);
+  for (std::size_t axis = grid.first_axis; axis < 3 && steps > 0; ++axis) spread(axis, grid.reach);
 }
 
 // A change needs as many steps as its longest way along any one axis.
 void FirstActiveSteps::spread(std::size_t axis, Index reach) {
   const Index length = blocks_.size()[axis];
-  const Index radius = ceiling_of(std::max<Index>(steps_, 1) * reach, length);
+  const Index radius = ceiling_of(steps_ * reach, length);
   Index stride = 1;
   for (std::size_t inner = axis + 1; inner < 3; ++inner) stride *= covered_.extent(inner);
   const std::vector<std::int32_t> before = first_steps_;

@@ -33,8 +33,7 @@ class FirstActiveSteps {
   FirstActiveSteps(const Grid& grid, const Box3& covered, std::span<const Point3> moving,
                    Index steps);
 
-  bool ever_moves(const Point3& block) const { return (*this)[block] < steps_; }
-
+  bool all_move() const { return first_steps_.empty(); }
   bool any_moves(const Box3& box, Index step) const;
 
   // The parts of `box` that take that step.

@@ -1,10 +1,7 @@
 #include "stencil/leg_runner.hpp"
 
-#include <atomic>
-
 #include "model/operations.hpp"
 #include "stencil/reach_check.hpp"
-#include "stencil/sweep.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -25,44 +22,74 @@ Value observe(core::Worker& worker, core::StepId step, Look look) {
 
 }  // namespace
 
+// An interpreter's kernel may depend on the settings of its thread.
 LegRunner::LegRunner(CellOwner& owner, const CellOwner::Stint& stint)
     : owner_(owner),
       stint_(stint),
       effort_(owner.worker_.effort()),
-      time_(effort_, owner.threads_.count()),
-      pyramids_(owner.pyramids_) {}
+      threads_(owner.threads_),
+      time_(effort_, threads_),
+      pyramids_(owner.pyramids_),
+      works_alone_(threads_.count() == 1 && (stint.rules.has_checked_views || !has_peers())),
+      before_lap_(effort_),
+      passed_before_lap_(owner.tally_.passed) {
+  Setting& setting = owner.setting_;
+  setting.grid = stint.grid;
+  setting.rules = &stint.rules;
+  setting.present = stint.legs.front().first;
+  setting.copied_step.reset();
+  if (!stint.later_legs.empty()) setting.copied_step = stint.later_legs.front().first;
+}
+
+LegRunner::~LegRunner() {
+  threads_.pause();
+  effort_.useful_cells += owner_.tally_.useful.exchange(0);
+  effort_.repeated_cells += owner_.tally_.repeated.exchange(0);
+  time_.book(effort_.stepping);
+}
 
 void LegRunner::run() {
   owner_.hold(owner_.box());
   owner_.load_constants();
+  stint_.rules.rests ? owner_.rest_map_.recall(stint_.rules, owner_.box(), owner_.setting_.present)
+                     : owner_.rest_map_.forget();
   for (std::size_t at = 0; at < stint_.legs.size(); ++at) {
-    // A team that is left with no cells cannot tell where its next ones will be.
-    const bool is_lost = owner_.itinerary_.own.next.empty();
-    if (pyramids_.empty()) add_pyramids(stint_.legs.subspan(at, is_lost ? 1 : std::dynamic_extent));
-    const Box3 needed = cells_within(0);
-    const auto lacks = [&](const Pyramid& pyramid) {
-      return overlap(pyramid.prepared, needed) != needed;
-    };
-    if (stint_.rules.settle_before && std::ranges::any_of(pyramids_, lacks)) prepare_from(0);
-    if (at == 0 && !is_lost && !stint_.later_legs.empty()) add_pyramids(stint_.later_legs);
-    time_.book(effort_.planning);
+    prepare_for(at);
     take_leg(stint_.prospects.subspan(at));
   }
+  finish_before(stint_.legs.back().end());
+  threads_.pause();
+  owner_.storage_.pass(stint_.legs.back().end() - owner_.setting_.present);
 }
 
 // As in a leg of no steps, in which no cut moves.
 void LegRunner::wait_for_review() {
   pyramids_.push_front({.leg = stint_.legs.front(), .base = owner_.box()});
   owner_.worker_.begin_swap(stint_.step, {}, {});
-  run_ahead_until_packets_come(owner_.box());
+  start_threads();
+  start_running_ahead(owner_.box());
+  owner_.worker_.end_swap(stint_.step);
   time_.book(effort_.waiting);
+  running_ahead_.reset();
   pyramids_.pop_front();
+}
+
+void LegRunner::prepare_for(std::size_t leg) {
+  // A team that is left with no cells cannot tell where its next ones will be.
+  const bool is_lost = owner_.itinerary_.own.next.empty();
+  if (pyramids_.empty()) add_pyramids(stint_.legs.subspan(leg, is_lost ? 1 : std::dynamic_extent));
+  const Box3 needed = cells_within(0);
+  const auto lacks = [&](const Pyramid& pyramid) {
+    return overlap(pyramid.prepared, needed) != needed;
+  };
+  if (stint_.rules.settle_before && std::ranges::any_of(pyramids_, lacks)) prepare_from(0);
+  if (leg == 0 && !is_lost && !stint_.later_legs.empty()) add_pyramids(stint_.later_legs);
 }
 
 void LegRunner::add_pyramids(std::span<const Leg> legs) {
   for (const Leg& leg : legs) pyramids_.push_back({leg});
-  owner_.networks_.look_ahead(legs.back().end() - pyramids_.front().leg.first);
   prepare_from(pyramids_.size() - legs.size());
+  owner_.networks_.look_ahead(legs.back().end() - owner_.setting_.present);
 }
 
 // That the team may step in the present leg, or after so many more moves of the cuts.
@@ -78,6 +105,8 @@ Box3 LegRunner::cells_within(Index moves) const {
 // prepared again get only a margin.
 void LegRunner::prepare_from(std::size_t pyramid) {
   constexpr Index kMovesInMargin = 2;
+  finish_before(leg().first);
+  threads_.pause();
   const core::RawRules& rules = stint_.rules;
   const Box3 cells = cells_within(rules.settle_before ? kMovesInMargin : std::ssize(pyramids_) - 1);
   std::vector<Box3> stirred;
@@ -89,182 +118,185 @@ void LegRunner::prepare_from(std::size_t pyramid) {
     Pyramid& later = pyramids_[pyramid];
     later.prepared = cells;
     later.stirred = stirred;
-    later.watched.clear();
-    for (Index step = later.leg.first; step < later.leg.end(); ++step) {
-      later.watched.push_back(rules.watches && rules.watches(step));
-    }
+    owner_.sweeps_.open(later.leg, owner_.box());
+    owner_.rest_map_.stir(later.leg, stirred);
   }
 }
 
+// A save's footprint must end before any cell changes, by an observation or else by the swap.
 void LegRunner::take_leg(std::span<const Prospect> prospects) {
-  const core::Effort before = effort_;
-  const Leg leg = pyramids_.front().leg;
   const Move own = owner_.itinerary_.own;
-  FieldStorage& storage = owner_.storage_;
-  const Zones zones(stint_.grid, leg.steps);
-  std::array<Zone, 2> rim_and_core = zones.rim_and_core(own.box, own.next);
-  const Box3 done = pyramids_.front().base;
-  const FirstActiveSteps first_steps = widen(0, own.box, rim_and_core);
-  const FirstActiveSteps settling = owner_.rest_map_.settling(pyramids_.front().findings);
-  if (is_at_start()) check_reach(done, first_steps);
-  Exchange exchange(zones, owner_.itinerary_, owner_.networks_);
-  const auto post = has_peers() ? owner_.planners_->write(observe_report(first_steps), prospects)
-                                : PlannerTree::Post{};
-  if (is_at_start()) owner_.boundary_copy_.clear();  // a save's footprint has ended by now
-  // Or what is sent of the other buffer would depend on the past, and differ in a replay.
-  for (const Box3& cells : zones.lowest_stair(own.box)) storage.mirror(cells);
-  time_.book(effort_.planning);
+  const Zones zones(stint_.grid, leg().steps);
+  Exchange exchange(zones, steps_ahead(), owner_.itinerary_, owner_.networks_);
+  std::optional<PlannerTree::Post> post;
+  if (steps_ahead() == 0) {
+    look_at_start();
+    post = write_post(prospects);
+    owner_.boundary_copy_.clear();
+  }
 
-  step(0, rim_and_core[0], first_steps, settling);
-  auto packed = owner_.packer_.pack(storage, leg.steps, exchange.outgoing(), owner_.threads_);
-  time_.book(effort_.packing);
-  const auto send = [&] { exchange.send(owner_.worker_, stint_.step, packed, post); };
-  step(0, rim_and_core[1], first_steps, settling, [&] { time_.step_aside(effort_.packing, send); });
+  const auto [rim, core] = zones.rim_and_core(own.box, own.next);
+  const Box3 done = std::exchange(pyramids_.front().base, own.box);
+  start_threads();
+  add(0, Part::kRim, rim, done);
+  if (has_peers() && !works_alone_) add(0, Part::kCore, core, done);
+  finish_before(leg().first);
+  send(zones, exchange, post ? *post : write_post(prospects));
+  if (!has_peers() || works_alone_) add(0, Part::kCore, core, done);
 
-  // Only now, as the next box may be far away, and all that it lacks has been packed.
-  std::chrono::nanoseconds moving{};
-  owner_.hold(stint_.grid.origin_of(own.next, leg.steps));
-  time_.book(moving);
-  const std::vector<core::Packet> packets = run_ahead_until_packets_come(own.next);
-  time_.book(effort_.waiting);
-  owner_.load_constants();  // or it could read no array, between the halves of the boundary
-  time_.book(moving);
-  fill_gaps(zones, exchange, exchange.open(packets, owner_.planners_));
-
-  // Without the move, or a team that has just moved would look slow and move again.
-  lap_.busy = busy_time(effort_) - busy_time(before);
-  lap_.idle = effort_.waiting - before.waiting;
-  effort_.planning += moving;
+  hold_next_box();
+  start_running_ahead(own.next);
+  receive(exchange, owner_.worker_.end_swap(stint_.step));
+  running_ahead_.reset();
+  add(0, Part::kGaps, zones.gaps(exchange.boxes(), own.next));
   end_leg();
 }
 
-// Where the pyramid is not yet `done`, so that all cells are of one step.
-void LegRunner::check_reach(const Box3& done, const FirstActiveSteps& first_steps) const {
-  const Leg& leg = pyramids_.front().leg;
-  const std::vector<Box3> flat = difference({&owner_.box(), 1}, {&done, 1});
-  if (leg.steps == 0 || stint_.rules.has_checked_views || flat.empty()) return;
-  refuse_overreach(
-      owner_.worker_, stint_.grid,
-      find_overreach(stint_.grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size),
-                     first_steps, stint_.rules, leg.first));
+// All cells are of one step here, but for those under the pyramids of running ahead. Where cells
+// rest follows from when they were looked at, which a replay does not repeat.
+void LegRunner::look_at_start() {
+  const Grid& grid = stint_.grid;
+  const core::RawRules& rules = stint_.rules;
+  const Box3& box = owner_.box();
+  const Index steps = std::min(leg().steps, grain_for(grid, box, 1, true).steps);
+  const FirstActiveSteps moving =
+      rules.rests ? owner_.rest_map_.at(leg().first)
+                        .spread(owner_.setting_.grid_of_rest(), box, std::max<Index>(steps, 1))
+                  : FirstActiveSteps(grid);
+  const std::vector<Box3> flat = difference({&box, 1}, {&pyramids_.front().base, 1});
+  if (steps > 0 && !rules.has_checked_views && !flat.empty()) {
+    refuse_overreach(owner_.worker_, grid,
+                     find_overreach(grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size),
+                                    moving, rules, leg().first));
+  }
+  if (!has_peers()) return;
+  const auto look = [&] { return activity_in(grid, box, moving); };
+  report_ = {box, rules.rests ? observe(owner_.worker_, stint_.step, look) : look()};
 }
 
-// Where cells rest follows from when they were looked at, which a replay does not repeat.
-LoadReport LegRunner::observe_report(const FirstActiveSteps& first_steps) {
-  if (is_at_start()) {
-    report_.box = owner_.box();
-    const auto look = [&] { return activity_in(stint_.grid, report_.box, first_steps); };
-    report_.activity = stint_.rules.rests ? observe(owner_.worker_, stint_.step, look) : look();
-  }
+PlannerTree::Post LegRunner::write_post(std::span<const Prospect> prospects) {
+  if (!has_peers()) return {};
   report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
-  return report_;
+  return owner_.planners_->write(report_, prospects);
 }
 
-RestMap::Survey LegRunner::survey(std::size_t pyramid) const {
-  const Leg& leg = pyramids_[pyramid].leg;
-  return {stint_.grid,
-          stint_.rules,
-          owner_.legs_taken_ + static_cast<Index>(pyramid),
-          leg.first - pyramids_.front().leg.first,
-          leg.steps,
-          pyramids_[pyramid].stirred};
-}
-
-FirstActiveSteps LegRunner::widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones) {
-  Pyramid& grown = pyramids_[pyramid];
-  const Box3 old = std::exchange(grown.base, base);
-  if (!old.empty()) {
-    POLDER_ASSERT(base.covers(old));
-    const Frustum done = Zones(stint_.grid, grown.leg.steps).pyramid(old);
-    for (Zone& zone : zones) zone.without.insert(zone.without.begin(), done);
+void LegRunner::send(const Zones& zones, Exchange& exchange, const PlannerTree::Post& post) {
+  std::vector<Box3> going;
+  std::vector<Box3> unstepped;
+  const std::vector<Box3> lowest_stair = zones.lowest_stair(owner_.box());
+  for (const Manifest& manifest : exchange.outgoing()) {
+    going.push_back(manifest.recorded);
+    for (const Box3& flight : manifest.staircase) {
+      going.push_back(flight);
+      for (const Box3& side : lowest_stair) unstepped.push_back(overlap(flight, side));
+    }
   }
-  lap_.all_cells += (base.size() - old.size()) * grown.leg.steps;
-  const std::vector<Box3> pieces = difference({&base, 1}, {&old, 1});
-  if (!stint_.later_legs.empty() && grown.leg.first == stint_.later_legs.front().first) {
-    for (const Box3& piece : pieces) owner_.boundary_copy_.add(piece, survey(pyramid).steps_ahead);
-  }
-  return owner_.rest_map_.survey_base(survey(pyramid), owner_.box(), pieces, grown.findings);
-}
-
-void LegRunner::step(std::size_t pyramid, const Zone& zone, const FirstActiveSteps& first_steps,
-                     const FirstActiveSteps& settling, const std::function<void()>& errand) {
-  const Leg& leg = pyramids_[pyramid].leg;
-  time_.step([&] {
-    Sweep sweep(stint_.grid, owner_.storage_, stint_.rules, leg, survey(pyramid).steps_ahead,
-                pyramids_[pyramid].watched);
-    sweep.step(zone, first_steps, settling, owner_.threads_, errand);
-    effort_.useful_cells += sweep.useful_cells();
-    effort_.repeated_cells += sweep.repeated_cells();
-    lap_.stepped_cells += sweep.useful_cells();
-  });
-}
-
-// Only the program's thread may call the worker, so that one waits. An interpreter's kernel may
-// depend on the settings of its thread.
-std::vector<core::Packet> LegRunner::run_ahead_until_packets_come(const Box3& next) {
-  if (pyramids_.size() == 1 || !has_peers() || stint_.rules.has_checked_views)
-    return owner_.worker_.end_swap(stint_.step);
-  std::vector<core::Packet> packets;
-  std::atomic<bool> is_waiting = true;
-  const auto run_ahead = [&, waiter = std::this_thread::get_id()] {
-    while (std::this_thread::get_id() != waiter && is_waiting && grow_a_pyramid(next)) continue;
-  };
-  owner_.waiters_.run(run_ahead, [&] {
-    packets = owner_.worker_.end_swap(stint_.step);
-    is_waiting = false;
-  });
-  return packets;
-}
-
-bool LegRunner::grow_a_pyramid(const Box3& next) {
-  const std::optional<Growth> growth =
-      next_growth(stint_.grid, pyramids_, next, owner_.stride_, owner_.threads_.count());
-  if (!growth) return false;
-  const auto& [at, base] = *growth;
-  Zone zone{{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base};
-  const FirstActiveSteps first_steps = widen(at, base, {&zone, 1});
-  const FirstActiveSteps settling = owner_.rest_map_.settling(pyramids_[at].findings);
-  time_.book(effort_.planning);
-  step(at, zone, first_steps, settling);
-  return true;
-}
-
-void LegRunner::fill_gaps(const Zones& zones, const Exchange& exchange,
-                          std::span<const Bytes> forms) {
-  RestMap& rest_map = owner_.rest_map_;
-  for (const Manifest& manifest : exchange.incoming()) {
-    rest_map.forget(manifest.flat);
-    for (const Box3& flight : manifest.staircase) rest_map.forget(flight);
-  }
-  unpack(owner_.storage_, pyramids_.front().leg.steps, exchange.incoming(), forms, owner_.threads_);
+  wait_for(owner_.sweeps_.sweeps_before(leg().end(), going));
+  // Or what is sent of the other buffer would depend on the past, and differ in a replay.
+  for (const Box3& cells : unstepped) owner_.storage_.mirror(cells, steps_ahead());
+  const auto packed = owner_.packer_.pack(owner_.storage_, steps_ahead() + leg().steps,
+                                          exchange.outgoing(), threads_);
+  exchange.send(owner_.worker_, stint_.step, packed, post);
   time_.book(effort_.packing);
-  const Box3& next = owner_.itinerary_.own.next;
-  const FirstActiveSteps first_steps =
-      rest_map.survey_staircases(survey(0), zones.under_gaps(exchange.boxes(), next));
-  time_.book(effort_.planning);
-  const FirstActiveSteps all(stint_.grid);  // nothing is known of the past of others' cells
-  step(0, zones.gaps(exchange.boxes(), next), first_steps, all);
+}
+
+// The ground between two boxes that are far apart is not held, so the first must be done with.
+void LegRunner::hold_next_box() {
+  const Move& own = owner_.itinerary_.own;
+  const bool is_near = stint_.grid.around(own.box, owner_.stride_).covers(own.next);
+  if (works_alone_ || !is_near) wait_for(owner_.sweeps_.sweeps_before(leg().end()));
+  const Box3 needed =
+      hull(stint_.grid.origin_of(own.next, leg().steps), is_near ? own.box : Box3{});
+  if (!owner_.storage_.cells().covers(needed)) {
+    threads_.pause();
+    owner_.hold(needed);
+    for (const Pyramid& pyramid : pyramids_) owner_.rest_map_.stir(pyramid.leg, pyramid.stirred);
+    start_threads();
+  }
+  time_.book(moving_);
+}
+
+void LegRunner::receive(const Exchange& exchange, std::vector<core::Packet> packets) {
+  time_.book(effort_.waiting);
+  owner_.load_constants();  // only now, as it can read no array between the halves of a boundary
+  time_.book(moving_);
+  unpack(owner_.storage_, steps_ahead() + leg().steps, exchange.incoming(),
+         exchange.open(std::move(packets), owner_.planners_), threads_);
+  if (stint_.rules.rests)
+    owner_.rest_map_.receive(stint_.rules, leg(), steps_ahead(), exchange.incoming());
+  time_.book(effort_.packing);
 }
 
 void LegRunner::end_leg() {
-  const Index steps = pyramids_.front().leg.steps;
+  const Index steps = leg().steps;
   const Move own = owner_.itinerary_.own;
   pyramids_.pop_front();
-  owner_.storage_.pass(steps);
   owner_.itinerary_ =
       owner_.planners_ ? owner_.planners_->itinerary() : Itinerary{{own.rank, own.next, own.next}};
   POLDER_ASSERT(owner_.box() == own.next);
-  ++owner_.legs_taken_;
 
-  lap_.legs_in_stride = static_cast<double>(owner_.stride_) /
-                        static_cast<double>(std::max<Index>(steps * stint_.grid.reach, 1));
-  lap_.cells_in_leg = own.next.size() * steps;
-  for (const Pyramid& pyramid : pyramids_) {
-    if (pyramid.base.empty()) break;
-    lap_.legs_ahead +=
-        static_cast<double>(pyramid.base.size()) / static_cast<double>(own.next.size());
+  lap_.emplace();
+  lap_->legs_in_stride = static_cast<double>(owner_.stride_) /
+                         static_cast<double>(std::max<Index>(steps * stint_.grid.reach, 1));
+  lap_->cells_in_leg = own.next.size() * steps;
+  lap_->cells_ahead = owner_.tally_.passed - owner_.sweeps_.volume_added();
+  for (const Pyramid& pyramid : pyramids_)
+    lap_->cells_ahead += pyramid.base.size() * pyramid.leg.steps;
+}
+
+// A lap leaves out a move, or a team that has just moved would look slow and move again.
+void LegRunner::finish_before(Index step) {
+  wait_for(owner_.sweeps_.sweeps_before(step));
+  owner_.sweeps_.drop_before(step);
+  if (!lap_) return;
+  const Index useful = owner_.tally_.useful.exchange(0);
+  const Index repeated = owner_.tally_.repeated.exchange(0);
+  const Index passed = owner_.tally_.passed;
+  lap_->stepped_cells = useful;
+  lap_->all_cells = passed - std::exchange(passed_before_lap_, passed) - repeated;
+  lap_->busy = busy_time(effort_) - busy_time(before_lap_);
+  lap_->idle = effort_.waiting - before_lap_.waiting;
+  owner_.meter_.count(*std::exchange(lap_, std::nullopt));
+  effort_.useful_cells += useful;
+  effort_.repeated_cells += repeated;
+  effort_.planning += std::exchange(moving_, {});
+  before_lap_ = effort_;
+}
+
+void LegRunner::add(std::size_t pyramid, Part part, Zone zone, const Box3& old_base) {
+  constexpr Task::Priority kParts = 3;
+  const Leg& leg = pyramids_[pyramid].leg;
+  if (!old_base.empty()) {
+    POLDER_ASSERT(pyramids_[pyramid].base.covers(old_base));
+    zone.without.insert(zone.without.begin(), Zones(stint_.grid, leg.steps).pyramid(old_base));
   }
-  owner_.meter_.count(std::exchange(lap_, {}));
+  owner_.sweeps_.add(leg, zone, leg.first * kParts + static_cast<Task::Priority>(part));
+}
+
+void LegRunner::start_threads() {
+  if (!works_alone_) threads_.resume();
+}
+
+void LegRunner::wait_for(std::span<Task* const> sweeps) {
+  if (sweeps.empty()) return;
+  time_.book(effort_.planning);
+  works_alone_ ? threads_.work_alone() : threads_.wait_for(sweeps);
+  time_.book(effort_.stepping);
+}
+
+void LegRunner::start_running_ahead(const Box3& next) {
+  if (works_alone_ || !has_peers() || pyramids_.size() == 1) return;
+  running_ahead_.emplace(threads_, [this, next] { return grow_a_pyramid(next); });
+}
+
+bool LegRunner::grow_a_pyramid(const Box3& next) {
+  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, owner_.stride_);
+  if (!growth) return false;
+  const auto& [at, base] = *growth;
+  const Box3 old = std::exchange(pyramids_[at].base, base);
+  add(at, Part::kCore,
+      {{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base}, old);
+  return true;
 }
 
 }  // namespace polder::stencil

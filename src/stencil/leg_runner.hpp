@@ -1,5 +1,7 @@
-// Takes a team's cells through the legs of one stint. In each leg it steps the rim of its pyramid,
-// sends that, steps the core, runs ahead until its partners' cells have come, and fills the gaps.
+// Takes a team's cells through the legs of one stint, on the program's thread. For each leg it
+// gives the threads the rim and the core of its pyramid, sends the rim once that is stepped, and
+// gives them the gaps once the partners' cells have come. It does not wait for the core or the gaps
+// before it goes on to the next leg, so the threads always have work.
 #pragma once
 
 #include "stencil/cell_owner.hpp"
@@ -12,38 +14,52 @@ namespace polder::stencil {
 class LegRunner {
  public:
   LegRunner(CellOwner& owner, const CellOwner::Stint& stint);
+  ~LegRunner();
 
   void run();
   void wait_for_review();  // in place of run()
 
  private:
+  enum class Part : std::uint8_t { kRim, kCore, kGaps };
+
+  void prepare_for(std::size_t leg);
   void add_pyramids(std::span<const Leg> legs);
   Box3 cells_within(Index moves) const;
   void prepare_from(std::size_t pyramid);
-  void check_reach(const Box3& done, const FirstActiveSteps& first_steps) const;
-  bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
-  bool is_at_start() const { return pyramids_.front().leg.first == stint_.legs.front().first; }
+
   void take_leg(std::span<const Prospect> prospects);
-  LoadReport observe_report(const FirstActiveSteps& first_steps);
-
-  // Gives the pyramid a wider base, and takes what it had before out of the `zones`.
-  FirstActiveSteps widen(std::size_t pyramid, const Box3& base, std::span<Zone> zones);
-  void step(std::size_t pyramid, const Zone& zone, const FirstActiveSteps& first_steps,
-            const FirstActiveSteps& settling, const std::function<void()>& errand = {});
-
-  std::vector<core::Packet> run_ahead_until_packets_come(const Box3& next);
-  bool grow_a_pyramid(const Box3& next);
-  void fill_gaps(const Zones& zones, const Exchange& exchange, std::span<const core::Bytes> forms);
+  void look_at_start();
+  PlannerTree::Post write_post(std::span<const Prospect> prospects);
+  void send(const Zones& zones, Exchange& exchange, const PlannerTree::Post& post);
+  void hold_next_box();
+  void receive(const Exchange& exchange, std::vector<core::Packet> packets);
   void end_leg();
-  RestMap::Survey survey(std::size_t pyramid) const;
+  void finish_before(Index step);
+
+  // Gives the threads what is new of a zone, once its pyramid has that wider base.
+  void add(std::size_t pyramid, Part part, Zone zone, const Box3& old_base = {});
+  void start_threads();
+  void wait_for(std::span<Task* const> sweeps);
+  void start_running_ahead(const Box3& next);
+  bool grow_a_pyramid(const Box3& next);
+
+  const Leg& leg() const { return pyramids_.front().leg; }
+  Index steps_ahead() const { return leg().first - owner_.setting_.present; }
+  bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
 
   CellOwner& owner_;
   CellOwner::Stint stint_;
   core::Effort& effort_;
+  Threads& threads_;
   Timekeeper time_;
   std::deque<Pyramid>& pyramids_;
+  bool works_alone_;  // so that the program's thread steps the cells
+  std::optional<IdleWork> running_ahead_;
   LoadReport report_;
-  PaceMeter::Lap lap_;
+  core::Effort before_lap_;
+  Index passed_before_lap_;
+  std::optional<PaceMeter::Lap> lap_;  // of a leg that has ended, but for its last sweeps
+  std::chrono::nanoseconds moving_{};  // in this lap
 };
 
 }  // namespace polder::stencil

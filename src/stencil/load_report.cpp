@@ -142,7 +142,8 @@ void PaceMeter::count(const Lap& lap) {
   // Too much work for one team holds up all, while too little costs only its own share.
   const double speed = std::min(lasting_.speed(), recent_.speed());
   const Seconds leg_time(static_cast<double>(lap.cells_in_leg) * cells / all / speed);
-  const double lead = lap.legs_ahead + std::min(1.0, lap.idle / leg_time);
+  const double lead = static_cast<double>(lap.cells_ahead) / static_cast<double>(lap.cells_in_leg) +
+                      std::min(1.0, lap.idle / leg_time);
   // A move costs bytes, so a team with a large box, and so much slack, follows its speed more
   // calmly.
   recent_.memory = std::min(kLongestRecent, leg_time * lap.legs_in_stride / 2);

@@ -49,7 +49,7 @@ class PaceMeter {
     Index all_cells = 0;  // with those at rest
     Index cells_in_leg = 0;
     double legs_in_stride = 1;
-    double legs_ahead = 0;  // at its end
+    Index cells_ahead = 0;  // times steps, of its pyramid, when the exchange came. Or behind
     Seconds busy{};
     Seconds idle{};
   };

@@ -3,89 +3,120 @@
 #include <ranges>
 
 namespace polder::stencil {
-namespace {
 
-std::vector<Point3> joined(const std::vector<std::vector<Point3>>& lists) {
-  std::vector<Point3> all;
-  std::ranges::copy(std::views::join(lists), std::back_inserter(all));
-  return all;
+void Marks::cover(const Box3& cells) {
+  const Box3 covered = blocks_.over(cells);
+  if (covered == covered_) return;
+  std::vector<std::atomic<std::uint8_t>> kinds(covered.size());
+  for_each_point(intersection(covered, covered_), [&](const Point3& block) {
+    kinds[ordinal_in(covered, block)].store(kinds_[ordinal_in(covered_, block)],
+                                            std::memory_order_relaxed);
+  });
+  covered_ = covered;
+  kinds_ = std::move(kinds);
 }
 
-}  // namespace
+void Marks::add(const Box3& cells, Kind kind) {
+  for_each_point(intersection(blocks_.over(cells), covered_), [&](const Point3& block) {
+    if (!has(block, kind))
+      kinds_[ordinal_in(covered_, block)].fetch_or(kind, std::memory_order_relaxed);
+  });
+}
+
+bool Marks::has(const Point3& block, Kind kind) const {
+  return (kinds_[ordinal_in(covered_, block)].load(std::memory_order_relaxed) & kind) == kind;
+}
+
+std::vector<Point3> Marks::find(const Box3& blocks, Kind kind) const {
+  std::vector<Point3> found;
+  found.reserve(blocks.size());
+  for_each_point(blocks, [&](const Point3& block) {
+    if (has(block, kind)) found.push_back(block);
+  });
+  return found;
+}
+
+FirstActiveSteps Marks::spread(const Grid& grid, const Box3& cells, Index steps) const {
+  const Box3 blocks = overlap(blocks_.over(grid.origin_of(cells, steps)), covered_);
+  return {grid, blocks, find(blocks, kMoves), steps};
+}
+
+FirstActiveSteps Marks::changed(const Grid& grid, const Box3& cells) const {
+  return {grid, blocks_.over(cells), find(blocks_.over(cells), kChanged), 0};
+}
+
+Marks& RestMap::at(Index step) {
+  return marks_.try_emplace(step, grid_, storage_.cells()).first->second;
+}
+
+void RestMap::drop_before(Index step) { marks_.erase(marks_.begin(), marks_.lower_bound(step)); }
 
 void RestMap::cover_storage() {
-  const Box3 covered = blocks_.over(storage_.cells());
-  if (covered == covered_) return;
-  std::vector<Block> found(covered.size(), Block::kStale);
-  for_each_point(intersection(covered, covered_),
-                 [&](const Point3& block) { found[ordinal_in(covered, block)] = (*this)[block]; });
-  covered_ = covered;
-  found_ = std::move(found);
+  for (auto& [step, marks] : marks_) marks.cover(storage_.cells());
 }
 
-void RestMap::forget(const Box3& cells) {
-  for_each_point(blocks_.over(cells), [&](const Point3& block) { (*this)[block] = Block::kStale; });
+void RestMap::begin_advance() {
+  if (marks_.empty()) return;
+  auto present = marks_.extract(marks_.begin());
+  present.key() = 0;
+  marks_.clear();
+  marks_.insert(std::move(present));
 }
 
-void RestMap::survey_piece(const Survey& survey, const Box3& box, const Box3& piece,
-                           Findings& findings) {
+void RestMap::for_each_block(std::span<const Box3> boxes,
+                             const std::function<void(const Box3&)>& visit) {
   constexpr Index kBlocksTogether = 256;
-  constexpr Index kLegsBetweenLooks = 8;  // at a block that moved, since each look is a cache miss
-  const std::vector<Box3> bands = bands_of(blocks_.over(piece), kBlocksTogether);
-  std::vector<std::vector<Point3>> settled(bands.size());
-  threads_.for_each(bands.size(), [&](std::size_t band) {
-    for_each_point(bands[band], [&](const Point3& at) {
-      Block& block = (*this)[at];
-      if (block == Block::kRests) return;
-      if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
-      const Box3 cells = intersection(piece, blocks_.cells_of(at));
-      block = Block::kMoved;
-      if (!survey.rules.rests(storage_.slice(cells, survey.steps_ahead))) return;
-      storage_.mirror(cells, survey.steps_ahead);
-      settled[band].push_back(at);
-      // In a leg of no steps, it has yet to be stepped.
-      const bool is_whole = cells == intersection(box, blocks_.cells_of(at));
-      block = is_whole && survey.steps > 0 ? Block::kRests : Block::kStale;
-    });
-  });
-  std::ranges::copy(joined(settled), std::back_inserter(findings.settled));
-  for_each_point(blocks_.over(piece), [&](const Point3& at) {
-    if ((*this)[at] == Block::kMoved) findings.moving.push_back(at);
-  });
-}
-
-FirstActiveSteps RestMap::survey_base(const Survey& survey, const Box3& box,
-                                      std::span<const Box3> pieces, Findings& findings) {
-  if (!survey.rules.rests) return FirstActiveSteps(grid_);
-  for (const Box3& piece : pieces) survey_piece(survey, box, piece, findings);
-  return spread_from(findings.moving, survey);
-}
-
-// Flights share blocks, so each first gathers its own findings.
-FirstActiveSteps RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights) {
-  if (!survey.rules.rests) return FirstActiveSteps(grid_);
-  std::vector<std::vector<Point3>> found(flights.size());
-  threads_.for_each(flights.size(), [&](std::size_t flight) {
-    for_each_point(blocks_.over(flights[flight]), [&](const Point3& at) {
-      if ((*this)[at] == Block::kRests) return;
-      const Box3 cells = intersection(flights[flight], blocks_.cells_of(at));
-      if (survey.rules.rests(storage_.slice(cells)) && storage_.is_mirrored(cells)) return;
-      found[flight].push_back(at);
-    });
-  });
-  return spread_from(joined(found), survey);
-}
-
-FirstActiveSteps RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {
-  for (const Box3& box : survey.stirred) {
-    for_each_point(blocks_.over(overlap(box, storage_.cells())),
-                   [&](const Point3& at) { moving.push_back(at); });
+  const Blocks blocks(grid_);
+  std::vector<Box3> bands;
+  for (const Box3& box : boxes) {
+    for (const Box3& band : bands_of(blocks.over(box), kBlocksTogether)) {
+      bands.push_back(intersection(box, blocks.cells_of(band)));
+    }
   }
-  FirstActiveSteps first_steps(survey.grid, covered_, moving, survey.steps);
-  for_each_point(covered_, [&](const Point3& at) {
-    if ((*this)[at] == Block::kRests && first_steps.ever_moves(at)) (*this)[at] = Block::kStale;
+  threads_.for_each(bands.size(), [&](std::size_t band) {
+    for_each_point(blocks.over(bands[band]), [&](const Point3& block) {
+      visit(intersection(bands[band], blocks.cells_of(block)));
+    });
   });
-  return first_steps;
+}
+
+void RestMap::recall(const core::RawRules& rules, const Box3& box, Index present) {
+  if (is_known_.exchange(true)) return;
+  Marks& marks = at(present) = Marks(grid_, storage_.cells());
+  for_each_block({&box, 1}, [&](const Box3& cells) {
+    marks.add(cells, rules.rests(storage_.slice(cells)) ? Marks::kChanged : Marks::kMoves);
+  });
+}
+
+void RestMap::stir(const Leg& leg, std::span<const Box3> boxes) {
+  for (auto at = marks_.lower_bound(leg.first); at != marks_.lower_bound(leg.end()); ++at) {
+    for (const Box3& box : boxes) at->second.add(box, Marks::kMoves);
+  }
+}
+
+// A staircase has cells of all the leg's steps.
+void RestMap::receive(const core::RawRules& rules, const Leg& leg, Index steps_ahead,
+                      std::span<const Manifest> manifests) {
+  std::vector<Box3> flats;
+  std::vector<Box3> flights;
+  for (const Manifest& manifest : manifests) {
+    flats.push_back(manifest.flat);
+    std::ranges::copy(manifest.staircase, std::back_inserter(flights));
+  }
+  const auto slice_of = [&](const Box3& cells) {
+    return storage_.slice(cells, steps_ahead + leg.steps);
+  };
+  Marks& at_end = at(leg.end());
+  for_each_block(flats, [&](const Box3& cells) {
+    at_end.add(cells, rules.rests(slice_of(cells)) ? Marks::kChanged : Marks::kMoves);
+  });
+  const auto first = marks_.lower_bound(leg.first);
+  const auto end = marks_.upper_bound(leg.end());
+  for_each_block(flights, [&](const Box3& cells) {
+    const bool rests = rules.rests(slice_of(cells)) && storage_.is_mirrored(cells);
+    for (auto at = first; at != end; ++at)
+      at->second.add(cells, rests ? Marks::kChanged : Marks::kMoves);
+  });
 }
 
 }  // namespace polder::stencil

@@ -1,63 +1,76 @@
-// Which blocks of cells are at rest. It follows from the cells, so it is not saved.
+// Which blocks of cells are at rest, at the start of each stage. It follows from the cells, so it
+// is not saved.
+//
+// Whoever takes cells to a stage's start marks them there. So the marks on all cells from which a
+// task follows are complete when it begins. Those that come later can only cause needless steps.
 #pragma once
+
+#include <map>
 
 #include "stencil/field_storage.hpp"
 #include "stencil/first_active_steps.hpp"
+#include "stencil/schedule.hpp"
 
 namespace polder::stencil {
+
+// For one step. Cells of a block without marks rest, have been stepped so, and are the same in both
+// buffers. Any thread may add marks and read them.
+class Marks {
+ public:
+  enum Kind : std::uint8_t { kChanged = 1, kMoves = 3 };  // the second includes the first
+
+  Marks(const Grid& grid, const Box3& cells) : blocks_(grid) { cover(cells); }
+
+  // Keeps the marks of the blocks that it covered before.
+  void cover(const Box3& cells);
+
+  void add(const Box3& cells, Kind kind);
+  bool has(const Point3& block, Kind kind) const;
+
+  // When each of `cells` may first change, in so many steps, if changes spread by the grid's reach.
+  FirstActiveSteps spread(const Grid& grid, const Box3& cells, Index steps) const;
+  // In here, the blocks that have changed move at step 0.
+  FirstActiveSteps changed(const Grid& grid, const Box3& cells) const;
+
+ private:
+  std::vector<Point3> find(const Box3& blocks, Kind kind) const;
+
+  Blocks blocks_;
+  Box3 covered_;
+  std::vector<std::atomic<std::uint8_t>> kinds_;
+};
 
 class RestMap {
  public:
   RestMap(const Grid& grid, const FieldStorage& storage, Threads& threads)
-      : grid_(grid), blocks_(grid), storage_(storage), threads_(threads) {}
+      : grid_(grid), storage_(storage), threads_(threads) {}
 
-  // Follows the storage, and keeps what it knows of the blocks that it covered before.
+  Marks& at(Index step);  // good until it is dropped
+  void drop_before(Index step);
   void cover_storage();
 
-  // These cells have been written to.
-  void forget(const Box3& cells);
+  // Any cell may have changed, or may no longer count as resting.
+  void forget() { is_known_ = false; }
+  // The present becomes step 0.
+  void begin_advance();
+  // If they were forgotten, looks at all cells of the box, which must be of the storage's present.
+  void recall(const core::RawRules& rules, const Box3& box, Index present);
 
-  // For one leg.
-  struct Survey {
-    const Grid& grid;  // with the reach of the rules
-    const core::RawRules& rules;
-    Index number = 0;
-    Index steps_ahead = 0;  // of the storage's present, at its start
-    Index steps = 0;
-    std::span<const Box3> stirred;
-  };
+  void stir(const Leg& leg, std::span<const Box3> boxes);
 
-  // The blocks under a leg's pyramid that move at its start, and those newly found at rest.
-  struct Findings {
-    std::vector<Point3> moving;
-    std::vector<Point3> settled;
-  };
-
-  // The first is for a pyramid within the team's `box`, whose base has just gained the `pieces`.
-  // The second is for the gaps.
-  FirstActiveSteps survey_base(const Survey& survey, const Box3& box, std::span<const Box3> pieces,
-                               Findings& findings);
-  FirstActiveSteps survey_staircases(const Survey& survey, std::span<const Box3> flights);
-
-  // The settled blocks move at step 0 in here.
-  FirstActiveSteps settling(const Findings& findings) const {
-    return {grid_, covered_, findings.settled, 0};
-  }
+  // Looks at cells that have just been unpacked, for a leg that begins `steps_ahead` of the
+  // present.
+  void receive(const core::RawRules& rules, const Leg& leg, Index steps_ahead,
+               std::span<const Manifest> manifests);
 
  private:
-  // What the last look found. A block that rested is stale once a change may have reached it.
-  enum class Block : std::uint8_t { kMoved, kRests, kStale };
-
-  Block& operator[](const Point3& block) { return found_[ordinal_in(covered_, block)]; }
-  void survey_piece(const Survey& survey, const Box3& box, const Box3& piece, Findings& findings);
-  FirstActiveSteps spread_from(std::vector<Point3> moving, const Survey& survey);
+  void for_each_block(std::span<const Box3> boxes, const std::function<void(const Box3&)>& visit);
 
   Grid grid_;
-  Blocks blocks_;
   const FieldStorage& storage_;
   Threads& threads_;
-  Box3 covered_;
-  std::vector<Block> found_;
+  std::map<Index, Marks> marks_;
+  std::atomic<bool> is_known_ = false;
 };
 
 }  // namespace polder::stencil

@@ -5,16 +5,14 @@
 namespace polder::stencil {
 namespace {
 
-// An exchange that has come waits for the piece under way. But threads wait for each other at the
-// end of each.
+// What runs ahead leaves a thin ring for later, so only little is begun at once.
 constexpr Index kPiecesInLeg = 6;
-constexpr Index kSharedPiecesInLeg = 2;
 
 }  // namespace
 
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride, int threads) {
-  const Index piece = next.size() / (threads == 1 ? kPiecesInLeg : kSharedPiecesInLeg);
+                                  const Box3& next, Index stride) {
+  const Index piece = next.size() / kPiecesInLeg;
   const std::size_t axis = grid.first_axis;
   Box3 held = next;
   for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, stride)) {

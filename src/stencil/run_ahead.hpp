@@ -12,19 +12,17 @@
 #include <deque>
 #include <optional>
 
-#include "stencil/rest_map.hpp"
 #include "stencil/schedule.hpp"
+#include "stencil/threads.hpp"
 
 namespace polder::stencil {
 
-// As much of a leg as a team has stepped.
+// As much of a leg as a team has given its threads.
 struct Pyramid {
   Leg leg;
-  Box3 prepared;              // the cells, by the rules
-  std::vector<bool> watched;  // by step
+  Box3 prepared;  // the cells, by the rules
   std::vector<Box3> stirred;
   Box3 base;
-  RestMap::Findings findings;  // in the base
 };
 
 struct Growth {
@@ -35,6 +33,24 @@ struct Growth {
 // The next small piece of work, from the earliest leg that has any. The first pyramid is the
 // present leg's, and is whole. That leg ends with the box `next`.
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride, int threads);
+                                  const Box3& next, Index stride);
+
+// While it lives, a thread that has nothing else to do calls `find_work`, until that returns false.
+class IdleWork : private Task {
+ public:
+  IdleWork(Threads& threads, std::function<bool()> find_work)
+      : Task(std::numeric_limits<Priority>::max()),
+        threads_(threads),
+        find_work_(std::move(find_work)) {
+    threads.add(std::array<Task*, 1>{this});
+  }
+  ~IdleWork() override { threads_.withdraw(*this); }
+
+ private:
+  bool do_a_portion() override { return find_work_(); }
+
+  Threads& threads_;
+  std::function<bool()> find_work_;
+};
 
 }  // namespace polder::stencil

@@ -11,9 +11,14 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Index kMostLegSteps = 256;
 
-// Nobody runs ahead past a superstep's end, but a longer one would hold up saves.
+// A longer one would hold up saves, and make a crash dearer.
 constexpr Seconds kLongestSuperstep{1};
 constexpr Index kMostLegs = 16;
+
+// A box that no cache holds would come from memory every few steps, so its supersteps are longer.
+constexpr Index kCellsInCache = 1 << 22;
+constexpr Index kFewestStepsOfLargeBox = 32;
+constexpr Seconds kLongestSuperstepOfLargeBox{4};
 
 // What an exchange costs by itself.
 constexpr Seconds kExchange{0.002};
@@ -77,10 +82,11 @@ double overhead(std::span<const Index> extents, Index reach, Seconds step_time, 
   return fixed + edges + unevenness + kLagLoss * length * step_time.count();
 }
 
-Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time, int cores) {
+Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time, int cores,
+                     Seconds longest) {
   Cadence best;
   const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, cores, steps); };
-  const auto most_steps = static_cast<Index>(std::min(kLongestSuperstep / step_time, 1e9));
+  const auto most_steps = static_cast<Index>(std::min(longest / step_time, 1e9));
   const Index least_legs = extents.empty() ? 1 : 2;
   for (Index steps = 2; steps <= std::min(kMostLegSteps, most_steps / least_legs); ++steps) {
     if (cost(steps) < cost(best.leg_steps)) best.leg_steps = steps;
@@ -89,13 +95,6 @@ Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_t
   const Index pyramid_steps = std::ranges::min(extents) / (2 * reach);
   best.legs = std::clamp<Index>(std::min(most_steps, pyramid_steps) / best.leg_steps, 1, kMostLegs);
   return best;
-}
-
-// One of so many parts, which are as even as they can be.
-Leg part_of(const Leg& whole, Index parts, Index number) {
-  const Index longer = whole.steps % parts;
-  return {whole.first + whole.steps / parts * number + std::min(number, longer),
-          whole.steps / parts + (number < longer ? 1 : 0)};
 }
 
 Course even_course(const Leg& whole, const Cadence& cadence) {
@@ -117,6 +116,12 @@ Course after_superstep(const std::vector<Leg>& first, const Course& rest) {
 }
 
 }  // namespace
+
+Leg part_of(const Leg& whole, Index parts, Index number) {
+  const Index longer = whole.steps % parts;
+  return {whole.first + whole.steps / parts * number + std::min(number, longer),
+          whole.steps / parts + (number < longer ? 1 : 0)};
+}
 
 Course Schedule::course(const AdvanceCall& call) const {
   if (call.period == 0 || call.steps == 0) return without_reviews(call);
@@ -158,7 +163,11 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
   const std::vector<Index> extents = cut_extents(grid, box);
   const int cores = std::min(teams.size(0), kExpectedCores);
   const Seconds step_time = options.cell_time * box.size() / cores;
-  const Cadence best = best_cadence(extents, grid.reach, step_time, cores);
+  const Seconds longest = box.size() <= kCellsInCache
+                              ? kLongestSuperstep
+                              : std::clamp(step_time * kFewestStepsOfLargeBox, kLongestSuperstep,
+                                           kLongestSuperstepOfLargeBox);
+  const Cadence best = best_cadence(extents, grid.reach, step_time, cores, longest);
   const bool is_given = options.exchange_every && teams.pod_count() > 1;
   const Cadence planned = is_given ? Cadence{*options.exchange_every} : best;
   const Index legs_to_fit = PlannerTree::legs_to_fit(teams.count());
@@ -167,7 +176,11 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
 
   const auto course = [=](const AdvanceCall& call) {
     const auto& [steps, opening, reach, period] = call;
-    const Cadence usual{std::clamp<Index>(stride / reach, 1, planned.leg_steps), planned.legs};
+    Cadence usual = planned;
+    if (!extents.empty() && usual.leg_steps * reach > stride) {
+      usual.leg_steps = std::max<Index>(stride / reach, 1);
+      if (!is_given) usual.legs = std::min(planned.steps() / usual.leg_steps, kMostLegs);
+    }
     const Cadence quick{best.leg_steps, legs_to_fit};
     const bool starts_quickly = opening != Opening::kNone &&
                                 usual.leg_steps > 2 * quick.leg_steps &&

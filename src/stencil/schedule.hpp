@@ -20,6 +20,9 @@ struct Leg {
   Index end() const { return first + steps; }
 };
 
+// One of so many parts, which are as even as they can be.
+Leg part_of(const Leg& whole, Index parts, Index number);
+
 // The legs of one advance.
 struct Course {
   Index supersteps = 0;

@@ -111,7 +111,9 @@ class Stencil : public core::Stencil,
 
   core::RawView held_cells(std::size_t field) override {
     take_inheritance();
-    return owner() ? view_of(owner()->own(), field) : core::RawView{};
+    if (!owner()) return {};
+    owner()->forget_rest();
+    return view_of(owner()->own(), field);
   }
 
   core::RawView view(core::StepId step, std::size_t field, bool changes) override {
@@ -193,7 +195,7 @@ class Stencil : public core::Stencil,
       if (!is_review) count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, history_, core::bytes_of(advanced), false);
-      if (owner() && std::exchange(has_new_rules, false)) owner()->forget_rest();
+      if (owner() && std::exchange(has_new_rules, false)) owner()->begin_advance(rules);
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
         packer_ = {};  // which holds the last save
@@ -285,6 +287,9 @@ class Stencil : public core::Stencil,
           fmt::format("the reach of an advance's rules must be from 0 to {}. Declare a "
                       "greater one with the stencil",
                       kMostReachOfRules));
+    }
+    if (rules.rest_reach < 0 || rules.rest_reach > std::max(grid_.reach, rules.reach)) {
+      worker_.fail("the `rest_reach` of an advance must be from 0 to its reach");
     }
     if (rules.period < 0 || (rules.period > 0) != static_cast<bool>(rules.review) ||
         (rules.survey && !rules.review)) {
@@ -460,6 +465,7 @@ class Stencil : public core::Stencil,
   std::weak_ptr<ViewSnapshot> snapshot_;  // which the worker holds while that superstep may leave
   std::function<void(std::size_t)> before_change_ = [this](std::size_t field) {
     if (const auto snapshot = snapshot_.lock()) snapshot->copy(field);
+    if (owner_) owner_->forget_rest();
     if (arrays_.contains(field)) worker_.will_change(arrays_.at(field));
   };
   std::optional<ViewSnapshot> stand_in_;  // on the way back in

@@ -1,6 +1,7 @@
 #include "stencil/sweep.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "stencil/scratch_cells.hpp"
 
@@ -9,146 +10,140 @@ namespace {
 
 // Under half of a small second-level cache, since another thread may share it.
 constexpr Index kTileBytes = 400 << 10;
-constexpr Index kTileColumns = 512;
 
 // With a third side, a tile of that size would bring in a sixth of its cells at each step.
-constexpr Index kSolidTileBytes = 2 << 20;
-constexpr Index kSolidTileColumns = 1024;
+constexpr Index kSolidTileBytes = 2048 << 10;
 
-constexpr Index kVectorCells = 16;
+// A shorter row takes as much of the cache, with the cells around it.
+constexpr Index kShortestRow = 170;
 
-// A thread takes so many steps of a tile at once. Where tiles are few, short runs let threads
-// follow each other through the same ones.
-constexpr Index kLongRun = 32;
-constexpr Index kShortRun = 4;
-constexpr Index kManyTilesForEachThread = 32;
+// At a block that has moved, since each look may be a call into an interpreter.
+constexpr Index kStepsBetweenLooks = 128;
 
 }  // namespace
 
-std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
-  Box3 covered;  // by the tiles, at the first step
-  for (Index step = 0; step < leg_.steps; ++step) {
-    covered = hull(covered, shifted(zone.outline_at(step), grid_.travel(step)));
-  }
-  if (covered.empty()) return std::nullopt;
+bool Sweep::do_a_portion() {
+  if (tiles_done_ == 0) begin();
+  if (tiles_ > 0) step_tile(tiles_done_++);
+  Tally& tally = setting_.tally;
+  tally.passed +=
+      piece_.volume / std::max<Index>(tiles_, 1) + (tiles_done_ == 1 ? piece_.volume % tiles_ : 0);
+  tally.repeated += std::exchange(stepped_cells_, 0) - useful_cells_;
+  tally.useful += std::exchange(useful_cells_, 0);
+  return tiles_done_ < tiles_;
+}
 
+void Sweep::begin() {
+  if (stage_.first == setting_.copied_step) {
+    zone_.for_each_part(piece_.shape.first, 0, [&](const Box3& part) {
+      setting_.boundary_copy.add(part, stage_.first - setting_.present);
+    });
+  }
+  if (stage_.at_start != nullptr) {
+    moving_ = stage_.at_start->spread(setting_.grid_of_rest(), piece_.hull, stage_.steps);
+    if (!moving_.all_move()) changed_ = stage_.at_start->changed(setting_.grid, piece_.hull);
+  }
+  if (!is_idle(piece_.hull)) cut_into_tiles();
+}
+
+void Sweep::cut_into_tiles() {
+  Box3 covered;  // by the tiles, at the first step
+  for (Index step = 0; step < stage_.steps; ++step) {
+    const Box3 outline = intersection(piece_.shape.at(step), zone_.outline_at(step));
+    covered =
+        hull(covered, shifted(intersection(outline, piece_.hull), setting_.grid.travel(step)));
+  }
   Index cell_bytes = 0;
-  for (const core::FieldSpec& field : storage_.fields()) {
+  for (const core::FieldSpec& field : setting_.storage.fields()) {
     cell_bytes += std::ssize(field.outside) * (field.kind == core::FieldKind::kStepped ? 2 : 1);
   }
-  Tiling tiling{covered.begin};
-  Index tiles = 1;
-  const auto cut = [&](std::size_t axis, Index most, Index unit) {
-    const Index extent = covered.extent(axis);
-    const Index even = ceiling_of(extent, ceiling_of(extent, std::max<Index>(most, 1)));
-    tiling.size[axis] = ceiling_of(even, unit) * unit;
-    tiles *= tiling.counts.at(2 - axis) = ceiling_of(extent, tiling.size[axis]);
+  first_tile_ = covered;
+  const auto cut = [&](std::size_t axis, Index most) {
+    const Index count = ceiling_of(covered.extent(axis), std::max<Index>(most, 1));
+    first_tile_.end[axis] = covered.begin[axis] + ceiling_of(covered.extent(axis), count);
+    return count;
   };
-  const bool is_solid = grid_.first_axis == 0;
-  cut(2, is_solid ? kSolidTileColumns : kTileColumns, kVectorCells);
+  const bool is_solid = setting_.grid.first_axis == 0;
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
-                     std::max(tiling.size[2], kTileColumns / 3);
-  cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
-  cut(0, rows / tiling.size[1], 1);
-  tiling.steps_together = tiles >= kManyTilesForEachThread * threads ? kLongRun : kShortRun;
-  tiling.counts[3] = ceiling_of(leg_.steps, tiling.steps_together);
-  return tiling;
+                     std::max(piece_.hull.extent(2), kShortestRow);
+  tiles_in_plane_ = cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows);
+  tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 
-void Sweep::step(const Zone& zone, const FirstActiveSteps& first_steps,
-                 const FirstActiveSteps& settling, Threads& threads,
-                 const std::function<void()>& errand) {
-  first_steps_ = &first_steps;
-  const bool has_records =
-      std::ranges::count(storage_.fields(), core::FieldKind::kRecord, &core::FieldSpec::kind) > 0;
-  settling_ = rules_.rests && (has_records || rules_.settle) ? &settling : nullptr;
-  if (const std::optional<Tiling> tiling = tile(zone, threads.count())) {
-    const auto task = [&](const LatticePoint& point) { step_tile(zone, *tiling, point); };
-    run_wavefront(tiling->counts, task, threads, errand);
-  } else if (errand) {
-    errand();
+void Sweep::step_tile(Index number) {
+  const Box3 tile = shifted(first_tile_, {number / tiles_in_plane_ * first_tile_.extent(0),
+                                          number % tiles_in_plane_ * first_tile_.extent(1), 0});
+  const auto cells_at = [&](Index step) { return shifted(tile, setting_.grid.travel(-step)); };
+  if (is_idle(intersection(hull(tile, cells_at(stage_.steps - 1)), piece_.hull))) return;
+  for (Index step = 0; step < stage_.steps; ++step) {
+    zone_.for_each_part(intersection(cells_at(step), piece_.shape.at(step)), step,
+                        [&](const Box3& part) { step_box(part, step); });
   }
 }
 
-void Sweep::step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point) {
-  Point3 corner;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    corner[axis] = tiling.origin[axis] + point.at(2 - axis) * tiling.size[axis];
-  }
-  const auto cells_at = [&](Index step) {
-    const Point3 begin = minus(corner, grid_.travel(step));
-    return Box3{begin, plus(begin, tiling.size)};
-  };
-  const Index first = point[3] * tiling.steps_together;
-  const Index last = std::min(first + tiling.steps_together, leg_.steps) - 1;
-  const auto swallows = [&](const Frustum& hole) {
-    return hole.at(first).covers(cells_at(first)) && hole.at(last).covers(cells_at(last));
-  };
-  if (std::ranges::any_of(zone.without, swallows)) return;
-  if (is_idle(hull(cells_at(first), cells_at(last)), first, last)) return;
-  for (Index step = first; step <= last; ++step) {
-    step_around(intersection(cells_at(step), zone.outline_at(step)), zone.without, zone.owned,
-                step);
-  }
+bool Sweep::is_idle(const Box3& cells) const {
+  return changed_ && !changed_->any_moves(cells, 0) &&
+         !moving_.any_moves(cells, stage_.steps - 1) &&
+         std::find(stage_.watched.begin(), stage_.watched.end(), true) == stage_.watched.end();
 }
 
-bool Sweep::is_idle(const Box3& cells, Index first, Index last) const {
-  if (first == 0 && settling_ != nullptr && settling_->any_moves(cells, 0)) return false;
-  const auto end = watched_.begin() + last + 1;
-  return !first_steps_->any_moves(cells, last) &&
-         std::find(watched_.begin() + first, end, true) == end;
+core::RawSlice Sweep::slice_of(const Box3& cells, Index step) const {
+  core::RawSlice slice = setting_.storage.slice(cells, stage_.first + step - setting_.present);
+  slice.owned = overlap(cells, zone_.owned);
+  slice.step = stage_.first + step;
+  return slice;
 }
 
-void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step) {
-  if (box.empty()) return;
-  if (holes.empty()) return step_box(box, owned, step);
-  const Box3 hole = holes.front().at(step);
-  if (intersection(box, hole).empty()) return step_around(box, holes.subspan(1), owned, step);
-  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    Box3 before = box;
-    Box3 after = box;
-    before.end[axis] = box.begin[axis] = std::max(box.begin[axis], hole.begin[axis]);
-    after.begin[axis] = box.end[axis] = std::min(box.end[axis], hole.end[axis]);
-    step_around(before, holes.subspan(1), owned, step);
-    step_around(after, holes.subspan(1), owned, step);
-  }
-}
-
-void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
-  const auto slice_of = [&](const Box3& cells, Index steps_ahead) {
-    core::RawSlice slice = storage_.slice(cells, steps_ahead_ + steps_ahead);
-    slice.owned = overlap(cells, owned);
-    slice.step = leg_.first + step;
-    return slice;
-  };
+void Sweep::step_box(const Box3& box, Index step) {
   thread_local std::vector<Box3> parts;
-  first_steps_->find_moving(box, step, parts);
+  moving_.find_moving(box, step, parts);
   for (const Box3& part : parts) {
     core::RawSlice slice = slice_of(part, step);
     slice.purpose = core::RawSlice::Purpose::kStep;
-    storage_.networks().carry_on(slice);
-    rules_.kernel(slice);
-    useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
-    repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);
+    setting_.storage.networks().carry_on(slice);
+    setting_.rules->kernel(slice);
+    useful_cells_ += slice.owned.size();
+    stepped_cells_ += part.size();
+    if (step + 1 == stage_.steps && stage_.at_end != nullptr) mark(part);
   }
-  if (step == 0 && settling_ != nullptr) record_rest(overlap(box, owned), parts);
-  if (const Box3 seen = overlap(box, owned); watched_[step] && !seen.empty()) {
-    rules_.watch(slice_of(seen, step + 1));
+  if (step == 0 && changed_) settle(box, parts);
+  if (const Box3 seen = overlap(box, zone_.owned); stage_.watched[step] && !seen.empty()) {
+    core::RawSlice slice = slice_of(seen, step + 1);
+    --slice.step;
+    setting_.rules->watch(slice);
   }
 }
 
-// On a copy, so that ground which stays zero still takes no memory.
-void Sweep::record_rest(const Box3& cells, std::span<const Box3> moving) const {
-  if (cells.empty()) return;
-  std::vector<Box3> settling;
-  settling_->find_moving(cells, 0, settling);
-  for (const Box3& part : difference(settling, moving)) {
-    core::RawSlice slice = storage_.slice(part, steps_ahead_);
-    slice.step = leg_.first;
-    const ScratchCells scratch(grid_, storage_, slice);
-    rules_.kernel(scratch.slice());
+// Cells that have come to rest take one step for their records alone. It is on a copy, so that
+// ground which stays zero still takes no memory.
+void Sweep::settle(const Box3& box, std::span<const Box3> moving) const {
+  const FieldStorage& storage = setting_.storage;
+  const core::RawRules& rules = *setting_.rules;
+  const bool has_records =
+      std::ranges::count(storage.fields(), core::FieldKind::kRecord, &core::FieldSpec::kind) > 0;
+  std::vector<Box3> changed;
+  changed_->find_moving(box, 0, changed);
+  for (const Box3& part : difference(changed, moving)) {
+    storage.mirror(part, stage_.first - setting_.present);
+    const Box3 owned = overlap(part, zone_.owned);
+    if (owned.empty() || !(has_records || rules.settle)) continue;
+    const ScratchCells scratch(setting_.grid, storage, slice_of(owned, 0));
+    rules.kernel(scratch.slice());
     scratch.hand_back_records();
   }
+}
+
+void Sweep::mark(const Box3& stepped) const {
+  const Blocks blocks(setting_.grid);
+  const bool looks_at_all = stage_.first % kStepsBetweenLooks < stage_.steps;
+  for_each_point(blocks.over(stepped), [&](const Point3& block) {
+    if (stage_.at_end->has(block, Marks::kMoves)) return;
+    const Box3 cells = intersection(stepped, blocks.cells_of(block));
+    const bool rests =
+        (looks_at_all || !stage_.at_start->has(block, Marks::kMoves)) &&
+        setting_.rules->rests(setting_.storage.slice(cells, stage_.end() - setting_.present));
+    stage_.at_end->add(cells, rests ? Marks::kChanged : Marks::kMoves);
+  });
 }
 
 }  // namespace polder::stencil

@@ -1,64 +1,80 @@
-// Takes a leg's steps over one zone after another.
+// The task of taking one piece through the steps of one stage.
 //
-// A zone is cut into tiles that stay in the cache for all the steps. A tile moves back by the reach
-// at each step, so it needs only the tiles before it, and two buffers are enough.
+// It goes tile by tile, and a tile stays in the cache for all the steps. A tile has whole rows of
+// the piece. It moves back by the reach at each step, so it needs only the tiles before it, and two
+// buffers are enough.
 #pragma once
 
-#include <atomic>
-
-#include "stencil/field_storage.hpp"
-#include "stencil/first_active_steps.hpp"
-#include "stencil/schedule.hpp"
-#include "stencil/wavefront.hpp"
-#include "stencil/zones.hpp"
+#include "stencil/boundary_copy.hpp"
+#include "stencil/pieces.hpp"
+#include "stencil/rest_map.hpp"
 
 namespace polder::stencil {
 
-class Sweep {
+// Of cells times steps.
+struct Tally {
+  std::atomic<Index> useful = 0;
+  std::atomic<Index> repeated = 0;
+  std::atomic<Index> passed = 0;  // those, and the ones that rest
+};
+
+// What all of a team's sweeps share. It changes only while the threads are paused.
+struct Setting {
+  const FieldStorage& storage;
+  BoundaryCopy& boundary_copy;
+  Tally& tally;
+  Grid grid;  // with the reach of the rules
+  const core::RawRules* rules = nullptr;
+  Index present = 0;                 // the storage's step
+  std::optional<Index> copied_step;  // of the boundary copy
+
+  Grid grid_of_rest() const {
+    return rules->rest_reach > 0 ? grid.with_reach(rules->rest_reach) : grid;
+  }
+};
+
+// Some steps of a leg.
+struct Stage : Leg {
+  std::vector<bool> watched;  // by step of the stage
+  Marks* at_start = nullptr;  // these two if cells may rest
+  Marks* at_end = nullptr;
+};
+
+class Sweep : public Task {
  public:
-  // The leg begins `steps_ahead` of the storage's present. `watched` is by step of the leg.
-  Sweep(const Grid& grid, const FieldStorage& storage, const core::RawRules& rules, const Leg& leg,
-        Index steps_ahead, const std::vector<bool>& watched)
-      : grid_(grid),
-        storage_(storage),
-        rules_(rules),
-        leg_(leg),
-        steps_ahead_(steps_ahead),
-        watched_(watched) {}
-
-  // Cells that rest take the first step for their records alone, where they are `settling`. The
-  // caller's thread first does `errand`.
-  void step(const Zone& zone, const FirstActiveSteps& first_steps, const FirstActiveSteps& settling,
-            Threads& threads, const std::function<void()>& errand = {});
-
-  Index useful_cells() const { return useful_cells_; }
-  Index repeated_cells() const { return repeated_cells_; }
+  // The zone's steps count from the stage's first.
+  Sweep(Priority priority, const Setting& setting, const Stage& stage, const Zone& zone,
+        const Piece& piece)
+      : Task(priority),
+        setting_(setting),
+        stage_(stage),
+        zone_(zone),
+        piece_(piece),
+        moving_(setting.grid) {}
 
  private:
-  struct Tiling {
-    Point3 origin;
-    Point3 size;
-    Index steps_together = 1;
-    LatticePoint counts{};  // of columns, rows, planes, and runs of steps
-  };
+  bool do_a_portion() override;
+  void begin();
+  void cut_into_tiles();
+  void step_tile(Index number);
+  bool is_idle(const Box3& cells) const;
+  void step_box(const Box3& box, Index step);
+  void settle(const Box3& box, std::span<const Box3> moving) const;
+  void mark(const Box3& stepped) const;
+  core::RawSlice slice_of(const Box3& cells, Index step) const;
 
-  std::optional<Tiling> tile(const Zone& zone, int threads) const;
-  void step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point);
-  bool is_idle(const Box3& cells, Index first, Index last) const;
-  void step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step);
-  void step_box(const Box3& box, const Box3& owned, Index step);
-  void record_rest(const Box3& cells, std::span<const Box3> moving) const;
-
-  const Grid& grid_;
-  const FieldStorage& storage_;
-  const core::RawRules& rules_;
-  Leg leg_;
-  Index steps_ahead_;
-  const std::vector<bool>& watched_;
-  const FirstActiveSteps* first_steps_ = nullptr;  // of the present zone
-  const FirstActiveSteps* settling_ = nullptr;  // the same, or null if there is nothing to record
-  std::atomic<Index> useful_cells_ = 0;
-  std::atomic<Index> repeated_cells_ = 0;
+  const Setting& setting_;
+  const Stage& stage_;
+  const Zone& zone_;
+  Piece piece_;
+  FirstActiveSteps moving_;
+  std::optional<FirstActiveSteps> changed_;  // if any cells rest
+  Box3 first_tile_;                          // at the first step
+  Index tiles_in_plane_ = 1;
+  Index tiles_ = 0;
+  Index tiles_done_ = 0;
+  Index useful_cells_ = 0;  // these two in the present tile
+  Index stepped_cells_ = 0;
 };
 
 }  // namespace polder::stencil

@@ -25,6 +25,13 @@ Box3 Frustum::at(Index step) const {
   return box;
 }
 
+Zone Zone::after(Index steps) const {
+  Zone later = *this;
+  for (Frustum& frustum : later.within) frustum.first = frustum.at(steps);
+  for (Frustum& frustum : later.without) frustum.first = frustum.at(steps);
+  return later;
+}
+
 Zones::Zones(const Grid& grid, Index steps)
     : grid_(grid),
       steps_(steps),

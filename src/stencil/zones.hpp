@@ -37,6 +37,30 @@ struct Zone {
   Box3 owned;
 
   Box3 outline_at(Index step) const { return intersection(within[0].at(step), within[1].at(step)); }
+
+  // With that step as its first.
+  Zone after(Index steps) const;
+
+  // Visits disjoint boxes, with its cells in `box` that take that step.
+  void for_each_part(const Box3& box, Index step, auto visit) const {
+    visit_around(intersection(box, outline_at(step)), without, step, visit);
+  }
+
+ private:
+  static void visit_around(Box3 box, std::span<const Frustum> holes, Index step, auto& visit) {
+    if (box.empty()) return;
+    if (holes.empty()) return visit(box);
+    const Box3 hole = holes.front().at(step);
+    if (intersection(box, hole).empty()) return visit_around(box, holes.subspan(1), step, visit);
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      Box3 before = box;
+      Box3 after = box;
+      before.end[axis] = box.begin[axis] = std::max(box.begin[axis], hole.begin[axis]);
+      after.begin[axis] = box.end[axis] = std::min(box.end[axis], hole.end[axis]);
+      visit_around(before, holes.subspan(1), step, visit);
+      visit_around(after, holes.subspan(1), step, visit);
+    }
+  }
 };
 
 // What one team sends another in a leg.

@@ -1,6 +1,8 @@
 // Constants, records and slices of own() give the same on every shape, and from every save.
 #include <gmock/gmock.h>
 
+#include <atomic>
+
 #include "hub.hpp"
 #include "polder/stencil.hpp"
 
@@ -123,6 +125,43 @@ TEST(Record, OfCellsThatRestIsAsWithoutTheRule) {
       EXPECT_THAT(peaks_of_a_lake(shape, may_rest), ElementsAre("180090")) << shape;
     }
   }
+}
+
+TEST(Rest, LastsFromOneAdvanceToTheNextUntilCellsAreWritten) {
+  const auto program = [](Job& job) {
+    Stencil<2> grid(job, "grid", {320, 320}, 1, {.access = Access::kClosed});
+    const auto marks = grid.field<Index>();
+    grid.record<Index>();
+    std::atomic<Index> stepped = 0;
+    Rules<2> rules{.reach = 20, .rest_reach = 1, .rest_lasts = true};
+    rules.kernel = [&](const Slice<2>& slice) {
+      stepped += slice.owned().size();
+      slice.set(marks,
+                [now = slice.read(marks)](Index y, Index x) { return now(y, x) | now(y - 1, x); });
+    };
+    rules.rests = [&](const Slice<2>& slice) {
+      Index any = 0;
+      slice.for_each_cell([&](Index y, Index x) { any |= slice.read(marks)(y, x); });
+      return any == 0;
+    };
+    const auto read_marks = [&](const Slice<2>& own) { return own.read(marks); };
+    grid.advance(9, rules);
+    EXPECT_EQ(stepped.exchange(0), 320 * 320);
+    for (auto& step : job.once()) read_marks(grid.own(step));
+    grid.advance(9, rules);
+    EXPECT_EQ(stepped, 0);
+    for (auto& step : job.once()) {
+      grid.own(step).set(marks, [](Index y, Index x) { return y == 100 && x == 100; });
+    }
+    grid.advance(9, rules);
+    stepped = 0;
+    grid.advance(9, rules);
+    EXPECT_LE(stepped, 9 * 96 * 96);
+    print_sum(job, grid, read_marks);
+  };
+  Hub hub("1");
+  ASSERT_EQ(hub.run(program), "");
+  EXPECT_THAT(hub.lines, ElementsAre("19"));
 }
 
 TEST(Reach, AKernelThatReadsBeyondItFailsInEveryShape) {

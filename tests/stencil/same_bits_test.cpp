@@ -34,6 +34,7 @@ struct Blots {
   bool runs_on = true;            // into the next superstep
   bool reaches_by_rules = false;  // while the stencil declares 1
   bool is_ended_by_review = false;
+  bool rest_lasts = false;  // and each advance is taken in two
   std::vector<Point3> nodes;
   std::vector<CellLink> links;
   std::array<bool, 3> wraps{};
@@ -168,7 +169,9 @@ class Divided {
       for (const Step& step : job_.once()) stencil_.keep(step);
       stencil_.advance(steps / 2, rules(first + 1, false));  // a wrong turn
       for (const Step& step : job_.once()) stencil_.revert(step);
-      advance(first, steps);
+      const Index early = blots_.rest_lasts ? steps / 3 : 0;
+      if (early > 0) advance(first, early);
+      advance(first + early, steps - early);
       for (const Step& step : job_.once())
         boxes.insert(describe(core::widen(stencil_.own(step).box()), N));
       first += steps;
@@ -292,6 +295,7 @@ class Divided {
       };
     }
     if (blots_.reaches_by_rules) rules.reach = blots_.reach[2];
+    rules.rest_lasts = blots_.rest_lasts;
     return rules;
   }
 
@@ -338,6 +342,7 @@ class SameBits : public ::testing::TestWithParam<int> {
     blots.runs_on = GetParam() % 3 > 0;
     blots.reaches_by_rules = GetParam() % 2 > 0;
     blots.is_ended_by_review = GetParam() % 5 > 2;
+    blots.rest_lasts = GetParam() >= kFirstSeedWithLinks && GetParam() % 7 < 4;
     if (GetParam() >= kFirstPeriodicSeed) {
       blots.wraps = {is_solid && draw(0, 2) > 0, draw(0, 2) > 0, draw(0, 2) > 0};
     } else if (GetParam() >= kFirstSeedWithLinks) {

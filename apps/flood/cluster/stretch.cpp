@@ -32,6 +32,8 @@ void Stretch::take(const Clock& clock, Index steps) {
       .watch = [&](const Slice& slice) { recorder_->measure(slice, terms(slice.step())->tick); },
       .settle_before = [&](const polder::Step& step, Index end) { settle(step, end); }};
   rules.reach = clock.deep_water(problem_).reach();
+  rules.rest_reach = 1;  // only deep water reads further
+  rules.rest_lasts = std::exchange(has_advanced_, true);
   fields_.stencil().advance(steps, rules);
 }
 

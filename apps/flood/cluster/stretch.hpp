@@ -37,6 +37,7 @@ class Stretch {
   Index origin_ = 0;                        // the clock's count of steps when the stretch began
   std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
+  bool has_advanced_ = false;
   std::mutex mutex_;
   std::map<Index, Evidence> noted_;  // likewise
 };

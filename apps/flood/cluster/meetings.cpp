@@ -13,6 +13,9 @@ using polder::Step;
 
 namespace {
 
+constexpr std::chrono::nanoseconds kRasterTimeOfACell{40};  // on four cores, or through one machine
+constexpr std::chrono::minutes kLongestFirstGap{10};
+
 // A run cannot start without its live files, so it waits a moment for one that is being written.
 Updates::News news_of(Updates& updates, double now) {
   constexpr int kTriesAtTheStart = 10;
@@ -39,7 +42,9 @@ Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
       bulletins_(bulletins),
       taken_(job.list<FeedRow>("rows taken from feeds")),
       news_(job.list<FeedRow>("new rows of feeds")),
-      due_(job.state<Due>("results that are due")) {}
+      due_(job.state<Due>("results that are due")),
+      rasters_pace_(std::chrono::seconds(3), 0.04,
+                    kRasterTimeOfACell * updates.problem().grid().size()) {}
 
 void Meetings::begin() {
   const Problem& problem = updates_.problem();
@@ -146,6 +151,14 @@ void Meetings::show_tables(const Clock& clock) {
     if (has_looked_) bulletins_->show(recorder_->tables(step, clock, with_owed(updates_.taken())));
   }
 }
+
+Meetings::Pace::Pace(std::chrono::seconds least_gap, double share,
+                     std::chrono::duration<double> expected)
+    : least_gap_(least_gap),
+      share_(share),
+      due_(Timer::now() +
+           std::clamp<Timer::duration>(duration_cast<Timer::duration>(expected / share), least_gap,
+                                       kLongestFirstGap)) {}
 
 // It goes by the shorter of the last two, since a crash may have held one up.
 void Meetings::Pace::time(const std::function<void()>& chore) {

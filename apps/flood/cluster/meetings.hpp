@@ -36,7 +36,8 @@ class Meetings {
   // Spaces a chore out, so that it takes at most a share of the run.
   class Pace {
    public:
-    Pace(std::chrono::seconds least_gap, double share) : least_gap_(least_gap), share_(share) {}
+    // Until it has timed the chore, it goes by what that is expected to take.
+    Pace(std::chrono::seconds least_gap, double share, std::chrono::duration<double> expected = {});
 
     bool is_due() const { return Timer::now() >= due_; }
     void time(const std::function<void()>& chore);
@@ -47,7 +48,7 @@ class Meetings {
     std::chrono::seconds least_gap_;
     double share_;
     std::chrono::duration<double> last_took_ = std::chrono::duration<double>::max();
-    Timer::time_point due_ = Timer::now() + least_gap_;
+    Timer::time_point due_;
   };
 
   struct Due {
@@ -72,7 +73,7 @@ class Meetings {
   // On the editor. None of these is saved.
   std::optional<std::vector<FeedRow>> shown_;  // of feeds, when this process first looked
   Pace tables_pace_{std::chrono::seconds(1), 0.01};
-  Pace rasters_pace_{std::chrono::seconds(3), 0.04};
+  Pace rasters_pace_;
   bool has_looked_ = false;  // rather than been handed the last look back, as in a replay
 };
 

@@ -46,22 +46,33 @@ void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
   });
 }
 
+void read_earlier_faces(const EarlierState& earlier, const Water& water) {
+  read_into(water.east, earlier.east);
+  read_into(water.south, earlier.south);
+  if (!earlier.east_velocity) return;
+  read_into(water.east_velocity, earlier.east_velocity);
+  read_into(water.south_velocity, earlier.south_velocity);
+}
+
 // A face needs the cells on both its sides, which need not be this worker's.
-void read_earlier_faces(const Problem& problem, const Water& water) {
-  const EarlierState& earlier = problem.earlier;
-  const Window cells = water.depth.window;
+void fit_earlier_faces(const Problem& problem, const Plane<const float>& own_bed, const Water& own,
+                       const Window& cells) {
   const PlaneBuffer around(cells.grown(1), 2);
   const Plane<float> bed = around.plane(0);
   const Plane<float> depth = around.plane(1);
   fill(bed, kWall);
-  read_bed(problem, bed.part(problem.grid()));
-  read_initial_depth(problem, bed, depth.part(problem.grid()));
-  read_into(water.east, earlier.east);
-  read_into(water.south, earlier.south);
-  if (!earlier.east_velocity) return derive_faces(bed, depth, water, cells, problem.dry_depth);
-  read_into(water.east_velocity, earlier.east_velocity);
-  read_into(water.south_velocity, earlier.south_velocity);
-  fit_faces(bed, depth, water, cells, problem.dry_depth);
+  const Window known = cells.grown(1) & own.depth.window;
+  for (Index row = known.top; row < known.bottom; ++row) {
+    std::copy_n(own_bed.at(row, known.left), known.columns(), bed.at(row, known.left));
+    std::copy_n(own.depth.at(row, known.left), known.columns(), depth.at(row, known.left));
+  }
+  for (const Window& side : (cells.grown(1) & problem.grid()).around(known)) {
+    if (side.empty()) continue;
+    read_bed(problem, bed.part(side));
+    read_initial_depth(problem, bed, depth.part(side));
+  }
+  const auto fit = problem.earlier.east_velocity ? fit_faces : derive_faces;
+  fit(bed, depth, own, cells, problem.dry_depth);
 }
 
 }  // namespace
@@ -113,8 +124,11 @@ void read_masks(const Problem& problem, const Plane<CoastPlace>& masks) {
 void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water) {
   for_each_part(water.depth.window, [&](const Window& part) {
     read_initial_depth(problem, bed, water.depth.part(part));
-    if (problem.earlier.east) read_earlier_faces(problem, water.part(part));
+    if (problem.earlier.east) read_earlier_faces(problem.earlier, water.part(part));
   });
+  if (!problem.earlier.east) return;
+  for_each_part(water.depth.window,
+                [&](const Window& part) { fit_earlier_faces(problem, bed, water, part); });
 }
 
 void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const HazardPeaks& hazards) {

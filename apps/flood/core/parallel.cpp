@@ -68,9 +68,12 @@ void in_parallel(std::size_t count, const std::function<void(std::size_t)>& task
 }
 
 std::vector<Window> parts_of(const Window& window) {
-  constexpr Index kRows = 256;
+  constexpr Index kRows = 512;  // as in the chunks of a large hot start
+  constexpr Index kPartsForEachThread = 3;
   constexpr Index kColumns = 8192;  // a file of strips is decoded once for each part across
-  return tiles_of(window, kRows, kColumns);
+  std::vector<Window> parts = tiles_of(window, kRows, kColumns);
+  if (parts.size() >= kPartsForEachThread * (helper_count + 1)) return parts;
+  return tiles_of(window, kRows / 2, kColumns);
 }
 
 void for_each_part(const Window& window, const std::function<void(const Window&)>& task) {

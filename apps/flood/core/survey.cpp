@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/parallel.hpp"
 #include "core/scheme.hpp"
 
 namespace flood {
@@ -41,11 +42,16 @@ float Soundings::depth_of_all_but(double share) const {
 Survey survey_at_rest(float depth) { return {.speed = scheme::kWaveWeight * std::sqrt(depth)}; }
 
 Survey survey_at_rest(const Plane<const float>& depth, const Window& window) {
-  float deepest = 0;
-  for_each_cell(window, [&](Index row, Index column) {
-    deepest = std::max(deepest, *depth.at(row, column));
+  const std::vector<Window> parts = parts_of(window);
+  std::vector<Survey> surveys(parts.size());
+  in_parallel(parts.size(), [&](std::size_t part) {
+    float deepest = 0;
+    for_each_cell(parts[part], [&](Index row, Index column) {
+      deepest = std::max(deepest, *depth.at(row, column));
+    });
+    surveys[part] = survey_at_rest(deepest);
   });
-  return survey_at_rest(deepest);
+  return std::reduce(surveys.begin(), surveys.end(), Survey(), std::bit_or());
 }
 
 }  // namespace flood

@@ -1,7 +1,10 @@
 #include "output/result_files.hpp"
 
+#include <sys/stat.h>
 #include <array>
+
 #include <cstring>
+#include <set>
 #include <utility>
 
 #include "input/state_file.hpp"
@@ -338,25 +341,49 @@ std::vector<std::string> result_names(const Scenario& scenario, const fs::path& 
   return names;
 }
 
-std::optional<fs::path> input_at(const Scenario& scenario, const fs::path& result) {
-  std::error_code missing;
-  for (const fs::path& file : scenario.files) {
-    if (fs::equivalent(file, result, missing) ||
-        fs::equivalent(file.parent_path(), result, missing))
-      return file;
+// Each is looked at once, since under `polder run` a look is a question to the agent.
+class Inputs {
+ public:
+  explicit Inputs(const Scenario& scenario) {
+    std::set<fs::path> seen;
+    for (const fs::path& file : scenario.files) {
+      for (const fs::path& path : {file, file.parent_path()}) {
+        if (!seen.insert(path).second) continue;
+        if (const auto identity = identity_of(path)) files_.emplace(*identity, file);
+      }
+    }
   }
-  return std::nullopt;
-}
+
+  // One that is that file, or lies in that folder.
+  std::optional<fs::path> at(const fs::path& result) const {
+    const auto identity = identity_of(result);
+    if (!identity || !files_.contains(*identity)) return std::nullopt;
+    return files_.at(*identity);
+  }
+
+ private:
+  using Identity = std::pair<dev_t, ino_t>;
+
+  static std::optional<Identity> identity_of(const fs::path& path) {
+    struct stat status {};
+    if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+    return Identity{status.st_dev, status.st_ino};
+  }
+
+  std::map<Identity, fs::path> files_;
+};
 
 }  // namespace
 
 void refuse_to_replace_inputs(const Scenario& scenario, const fs::path& folder) {
+  const Inputs inputs(scenario);
   for (const std::string& name : result_names(scenario, folder)) {
-    if (const auto input = input_at(scenario, folder / name)) refuse_to_replace(*input);
+    if (const auto input = inputs.at(folder / name)) refuse_to_replace(*input);
   }
 }
 
 void set_results_aside(const Scenario& scenario, const fs::path& folder) {
+  const Inputs inputs(scenario);
   const std::vector<std::string> names = result_names(scenario, folder);
   const bool is_finished = fs::exists(folder / names.back());
   if (is_finished) {
@@ -364,7 +391,7 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
     fs::create_directories(folder / kAsideFolder);
   }
   for (const std::string& name : names) {
-    if (!fs::exists(folder / name) || input_at(scenario, folder / name)) continue;
+    if (!fs::exists(folder / name) || inputs.at(folder / name)) continue;
     remove_side_files(folder / name);
     fs::remove_all(is_finished ? folder / kAsideFolder / name : folder / name);
     if (is_finished) fs::rename(folder / name, folder / kAsideFolder / name);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 
 #include "os/files/paths.hpp"
 
@@ -49,26 +48,33 @@ std::string Names::of(const fs::path& path) const {
   const fs::path name = rebased(plain, working_directory_, ".").value_or(plain);
   if (adopted_.empty()) return name;
 
-  std::optional<fs::path> other;
-  const fs::path real = real_path(plain);
-  for (const auto& [target, adopted] : adopted_) {
-    if (rebased(name, adopted, adopted)) return name;
-    if (!other) other = rebased(real, target, adopted);
+  fs::path way;
+  for (const fs::path& part : name) {
+    way /= part;
+    if (names_.contains(way.native())) return name;
   }
-  return other.value_or(name);
+  const fs::path real = real_path(plain);
+  way.clear();
+  for (auto part = real.begin(); part != real.end();) {
+    const auto outermost = adopted_.find((way /= *part++).native());
+    if (outermost != adopted_.end()) return joined(outermost->second, part, real.end());
+  }
+  return name;
+}
+
+void Names::add(const std::string& real, const std::string& name) {
+  if (!real.empty() && adopted_.try_emplace(real, name).second) names_.insert(name);
 }
 
 std::string Names::adopt(const fs::path& path) {
   std::string name = of(path);
-  if (fs::path real = real_path(working_directory_ / path); !real.empty()) {
-    adopted_.try_emplace(std::move(real), name);
-  }
+  add(real_path(working_directory_ / path), name);
   return name;
 }
 
 std::string Names::adopt_word(const fs::path& word) {
   if (word.is_relative()) return adopt(word);
-  adopted_.try_emplace(real_path(word), joined({}, word.begin(), word.end()));
+  add(real_path(word), joined({}, word.begin(), word.end()));
   return of(word);
 }
 
@@ -85,9 +91,7 @@ void Names::adopt_links_of(const fs::path& path) {
 }
 
 void Names::follow_links() {
-  std::set<fs::path> names;
-  for (const auto& [target, name] : adopted_) names.insert(name);
-  for (const fs::path& name : names) adopt_word(name);
+  for (const std::string& name : names_) add(real_path(working_directory_ / name), name);
 }
 
 }  // namespace polder::inputs

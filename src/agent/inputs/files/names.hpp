@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 namespace polder::inputs {
@@ -28,8 +29,11 @@ class Names {
   std::size_t adopted_count() const { return adopted_.size(); }
 
  private:
+  void add(const std::string& real, const std::string& name);
+
   std::filesystem::path working_directory_ = std::filesystem::current_path();
-  std::map<std::filesystem::path, std::filesystem::path> adopted_;  // by real path
+  std::map<std::string, std::string> adopted_;  // by real path
+  std::set<std::string> names_;                 // the same
 };
 
 }  // namespace polder::inputs

@@ -204,7 +204,7 @@ class FixedLines : public testing::Test {
   }
 
   // All machines have the base. Only m0 has anything of the line.
-  JobDecisions decide(std::initializer_list<Seat> seats_with_line) {
+  JobDecisions decide(std::initializer_list<Seat> seats_with_line, Duration lasting = {}) {
     PodSummaries pod_summaries(context_, Pod{0});
     PodLeader leader(context_, pod_summaries, Pod{0});
     JobLeader job_leader(context_, pod_summaries);
@@ -223,6 +223,8 @@ class FixedLines : public testing::Test {
     }
     leader.think();
     job_leader.think({});
+    for (const Time end = context_.now + lasting; context_.now < end; context_.now += kHeartbeat)
+      job_leader.think({});
     return context_.decisions;
   }
 
@@ -256,6 +258,18 @@ TEST_F(NamedLines, OneThatEveryBaseIsPastIsPassedOver) {
 TEST_F(NamedLines, OneThatIsStillBeingCopiedForTheDisksIsWaitedFor) {
   context_.decisions.next_line.superstep = context_.decisions.storing = Superstep{4};
   EXPECT_EQ(decide({Seat{0}, Seat{1}, Seat{2}}).committed, Superstep{});
+}
+
+TEST_F(NamedLines, AJobSaveThatIsOutOfReachIsBroughtForward) {
+  context_.decisions.next_line.superstep = context_.decisions.storing = Superstep{30'000};
+  JobDecisions stale = context_.decisions;
+  JobDecisions fresh = decide({}, 2s);
+  EXPECT_LE(fresh.next_line.superstep, Superstep{6});
+  EXPECT_EQ(fresh.storing, fresh.next_line.superstep);
+  fresh.merge(stale);
+  stale.merge(fresh);
+  EXPECT_EQ(fresh.storing, fresh.next_line.superstep);
+  EXPECT_EQ(stale, fresh);
 }
 
 // As m3, whose pod has the third copies of a job save that pod 0 has lost from memory.

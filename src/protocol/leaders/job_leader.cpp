@@ -20,6 +20,9 @@ constexpr Duration kLongestJobSaveGap = 120s;
 constexpr Duration kLongestStartUp = 30s;
 // A machine that is being drained may be switched off long before the job superstep ends.
 constexpr Duration kLongestStopForADrain = 10s;
+// A line is aimed less far ahead than this, unless lines have been missed.
+constexpr Duration kTimeToReachALine = 1s;
+constexpr std::uint64_t kLineIsNear = 2;  // supersteps
 
 }  // namespace
 
@@ -73,7 +76,7 @@ void JobLeader::think(const Progress& own) {
     complete_job_save();
     announce_job_save();
     check_origin();
-    name_line();
+    name_line(own);
   }
   stop_if_asked(own);
   if (all_pods([](const Summary::Standing& pod) { return pod.condition.done; }) &&
@@ -214,7 +217,15 @@ bool JobLeader::is_line_due() const {
          (are_disks_behind() || context_.now - named_ >= pod_summaries_.save_interval());
 }
 
-void JobLeader::name_line() {
+// As when supersteps have slowed down since it was aimed. The wait doubles, since news that travels
+// slowly needs a line that is far ahead.
+bool JobLeader::is_line_out_of_reach() const {
+  return context_.now - named_ > kTimeToReachALine * (1 << std::min(overdue_, 10)) &&
+         save_point_picker_.next(kJobLevel).superstep + kLineIsNear <
+             decisions_.next_line.superstep;
+}
+
+void JobLeader::name_line(const Progress& own) {
   if (has_saved_for_the_stop()) return;
   const bool fixed = context_.save_interval(kJobLevel) > 0;
   const bool hurry = stop_after_ || lacks_a_file() || !all_pods([](const Summary::Standing& pod) {
@@ -230,6 +241,7 @@ void JobLeader::name_line() {
   };
   if (named <= decisions_.committed) {
     save_point_picker_.note_hit();
+    overdue_ = 0;
     if (decisions_.saved < named) return;  // some pod still has the save before
     const bool storing = decisions_.storing > decisions_.job_save;
     if (storing && !was_missed(decisions_.storing)) {
@@ -243,13 +255,19 @@ void JobLeader::name_line() {
     if (!is_line_due() && !hurry) return;
   } else if (was_missed(named)) {
     if (!full) save_point_picker_.note_miss();
-  } else if (!hurry || (hurried_ && !full) || aim() >= named ||
-             !all_pods([](const Summary::Standing& pod) { return !pod.recovering; })) {
+  } else if (!all_pods([](const Summary::Standing& pod) { return !pod.recovering; })) {
     return;  // a line is brought forward only on fresh news of every pod
+  } else if (is_line_out_of_reach()) {
+    save_point_picker_.note_hit();
+    if (aim() >= named) return;
+    ++overdue_;
+  } else if (!hurry || (hurried_ && !full) || aim() >= named) {
+    return;
   }
 
   const Superstep line = std::max(aim(), decisions_.committed + 1);
   decisions_.next_line = {decisions_.next_line.serial + 1, line};
+  if (line < named) bring_forward(line, own);
   if (!fixed && is_job_save_due()) {
     decisions_.storing = std::max(decisions_.storing, line);
     storing_since_ = context_.now;
@@ -257,6 +275,16 @@ void JobLeader::name_line() {
   }
   named_ = context_.now;
   hurried_ = hurry;
+}
+
+// The job save and the stop, if they were to be at a later line.
+void JobLeader::bring_forward(Superstep line, const Progress& own) {
+  if (decisions_.storing > line) {
+    decisions_.storing = line;
+    ++decisions_.recalls;
+  }
+  if (stop_after_ && !context_.has_printed_beyond(own.sent))
+    stop_after_ = std::min(*stop_after_, std::max(line, own.superstep + 1));
 }
 
 // Only its records are due then. A later save would be left half written.

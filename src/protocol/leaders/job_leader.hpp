@@ -29,7 +29,9 @@ class JobLeader {
   bool are_disks_behind() const;
   bool is_job_save_due() const;
   bool is_line_due() const;
-  void name_line();
+  bool is_line_out_of_reach() const;
+  void name_line(const Progress& own);
+  void bring_forward(Superstep line, const Progress& own);
   bool has_saved_for_the_stop() const;
   void stop_if_asked(const Progress& own);
 
@@ -44,6 +46,7 @@ class JobLeader {
   Time storing_since_;
   Duration stood_still_{};  // at most, for that job save
   bool hurried_ = false;
+  int overdue_ = 0;  // lines in a row that were out of reach
   std::optional<Superstep> stop_after_;
   ConditionTimer stopping_for_a_drain_;
 };

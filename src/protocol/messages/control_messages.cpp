@@ -7,8 +7,13 @@ namespace polder {
 void JobDecisions::merge(const JobDecisions& other) {
   next_line = std::max(next_line, other.next_line);
   committed = std::max(committed, other.committed);
-  storing = std::max(storing, other.storing);
   job_save = std::max(job_save, other.job_save);
+  if (std::tie(other.recalls, other.storing) > std::tie(recalls, storing)) {
+    recalls = other.recalls;
+    storing = other.storing;
+  }
+  storing = std::max(storing, job_save);  // a root with stale news may have recalled it
+  has_stencil = has_stencil || other.has_stencil;
   secured = std::max(secured, other.secured);
   printed = std::max(printed, other.printed);
   printed_bytes = std::max(printed_bytes, other.printed_bytes);

@@ -18,10 +18,11 @@ struct JobDecisions {
   };
 
   Naming next_line;
-  Superstep committed{};  // no pod will need what was sent before this line
-  Superstep storing{};    // this line is to become a job save
-  Superstep job_save{};   // the disks have it, and keep it whole. At first, the start of the run
-  Superstep secured{};    // the newest of those that has had all its copies synced
+  Superstep committed{};      // no pod will need what was sent before this line
+  Superstep storing{};        // this line is to become a job save
+  std::uint64_t recalls = 0;  // how often `storing` was brought forward. The two grow as a pair
+  Superstep job_save{};  // the disks have it, and keep it whole. At first, the start of the run
+  Superstep secured{};   // the newest of those that has had all its copies synced
   Round printed{};
   std::uint64_t printed_bytes = 0;  // of those rounds, in this run
   Round last_line{};                // the last of them that had lines
@@ -40,6 +41,8 @@ struct JobDecisions {
   Superstep shared{};
   bool needs_causes = false;  // some output may rest on the cause log
   NamedEntry shown_causes;    // the mark of that log, once this run has synced one
+
+  bool has_stencil = false;  // so a seat may go on while its pod-mates start again
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
   Duration longest_step{};   // for which a seat has computed between two rounds, rounded up
@@ -71,7 +74,7 @@ struct JobDecisions {
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
-                printed_bytes, has_kept_lines, followed, heirs, shown_causes)
+                printed_bytes, has_kept_lines, followed, heirs, shown_causes, recalls, has_stencil)
 };
 
 // The slowest and the fastest of some workers.
@@ -144,12 +147,14 @@ struct Report {
     Save base;
     std::set<std::uint64_t> copied;
     Superstep committed{};
-    bool is_newcomer = false;  // it has had no orders yet, so it cannot tell what was copied
-    bool has_files = false;    // of the job saves that there were when this view began, or newer
+    bool is_newcomer = false;   // it has had no orders yet, so it cannot tell what was copied
+    bool has_files = false;     // of the job saves that there were when this view began, or newer
+    bool is_suspended = false;  // some seat's workers are
+    bool has_changed_files = false;  // its workers had since the base, when this view began
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base, copied,
-                  committed, is_newcomer, has_files)
+                  committed, is_newcomer, has_files, is_suspended, has_changed_files)
   };
 
   Standing standing;
@@ -245,6 +250,7 @@ struct Orders {
     std::optional<Save> detach;     // add the logs to this line, which other pods are slow to reach
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
+    bool has_survivors = false;     // suspended seats may go on, while the others start from there
     bool all_running = false;
     bool copies_whole = false;
     bool dismissed = false;     // former members have nothing in memory that the seated ones lack
@@ -259,7 +265,7 @@ struct Orders {
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, start, base, stock, copied, save_at, torn, detach, relief_at, park_at,
                   all_running, copies_whole, dismissed, any_log_full, released, is_protected,
-                  shelved)
+                  shelved, has_survivors)
   };
 
   // Rounds of one level.

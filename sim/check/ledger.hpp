@@ -38,8 +38,7 @@ class Ledger : public Observer {
   bool was_hurt(Pod pod) const;
   void hurt(Pod pod) { hurt_.insert(pod); }
 
-  // It has moved ranks off a slow machine, or began short of machines and may hand some back. That
-  // excuses no halt, whatever comes next.
+  // It has moved ranks off a slow machine. That excuses no halt, whatever comes next.
   bool has_swapped(Pod pod) const { return swapped_.contains(pod); }
 
   void on_run() override;

@@ -82,12 +82,24 @@ bool OutputCheck::has_causes(const Disk& disk, const Shown& shown) const {
   });
 }
 
-// A spare may have come after the plan was drawn up.
+// Whether a seated machine's record says that those lines were printed.
+bool OutputCheck::knows_of(const Shown& shown) const {
+  return std::ranges::any_of(world_.hosts, [&](const Host& host) {
+    const std::optional<DiskRecord>& record = host.disk.record;
+    return host.agent && ledger_.pod_of(*host.agent) && record && record->job == shown.job &&
+           record->run == shown.run && record->last_line >= shown.round;
+  });
+}
+
+// A spare may have come after the plan was drawn up. But a plan that knows of the lines and lets
+// them stand relies on that spare's log, and is held to it.
 bool OutputCheck::can_replay(const Plan& plan, const Shown& shown) const {
   if (world_.settings.accept_older_save || !plan.link.descends_from(shown.run)) return false;
   if (world_.archive && world_.archive->record && has_causes(*world_.archive, shown)) return true;
+  const bool counts_spares = knows_of(shown) && !plan.may_differ;
   return std::ranges::any_of(world_.hosts, [&](const Host& host) {
-    return host.agent && ledger_.pod_of(*host.agent) && has_causes(host.disk, shown);
+    return host.agent && (counts_spares || ledger_.pod_of(*host.agent)) &&
+           has_causes(host.disk, shown);
   });
 }
 
@@ -122,12 +134,7 @@ void OutputCheck::follow_resume(const Plan& plan) {
   first_observed_.reset();
   replayed_ = lacks_causes ? Round{} : shown.round;
   if (lacks_causes) shown_.erase(plan.job);
-  const bool is_known_to_differ =
-      lacks_causes && !plan.causes && std::ranges::any_of(world_.hosts, [&](const Host& host) {
-        const std::optional<DiskRecord>& record = host.disk.record;
-        return host.agent && ledger_.pod_of(*host.agent) && record && record->job == plan.job &&
-               record->run == shown.run && record->last_line >= shown.round;
-      });
+  const bool is_known_to_differ = lacks_causes && !plan.causes && knows_of(shown);
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&

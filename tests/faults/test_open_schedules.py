@@ -26,3 +26,8 @@ CUTS = "power cut,stop,long cut,full disk,dead disk,crash of a pod,hung disk"
 @pytest.mark.parametrize("schedule", [[3587], [22334, "--favour", CUTS]], ids=["frozen", "cut off"])
 def test_an_evicted_root_may_repeat_a_line_after_the_finish_erased_its_causes(schedule):
     assert run(program("polder-sim"), "--jobs", 1, "--seed", *schedule).status == 0
+
+
+def test_a_resume_may_let_lines_stand_on_a_cause_log_that_only_a_spare_has():
+    faults = "sick machine,crash of neighbours,crash of a pod,crash"
+    assert run(program("polder-sim"), "--seed", 700991, "--jobs", 1, "--favour", faults).status == 0

@@ -1,6 +1,7 @@
 """A stencil's fields as global arrays, on real processes and from each language."""
 
 import numpy as np
+import pytest
 import xarray
 
 from local_cluster import program, wait_until
@@ -54,7 +55,8 @@ def test_a_line_does_not_take_what_was_read_to_the_disks(start_job, tmp_path):
     assert max(len(file) for file in files if file.startswith(b"polder causes")) < 100_000
 
 
-def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_path):
+@pytest.mark.parametrize("victim", [0, 1])
+def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_path, victim):
     """The job goes on until its gate opens, and every worker checks each read against NumPy."""
     gate = tmp_path / "gate"
     body = f"""
@@ -77,7 +79,7 @@ def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_pat
             step.add(heat, own, 1)
             np.add.at(cells, (points[..., 0], points[..., 1]), 1)
             step.set(copy, cells)
-            step.print(step.number)
+            step.print(6 * step.number + job.rank)
             step.min(is_open, int(step.observe(lambda: os.path.exists({str(gate)!r}))))
             step.wait()
             if step.get(is_open):
@@ -92,12 +94,14 @@ def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_pat
     for pod in 1, 0:
         wait_for_more_supersteps()
         wait_until(lambda: all(each["protected"] for each in job.status()["pods"]), "protection")
-        # Not the first, whose crash in pod 0 may repeat the lines that were on their way.
-        job.signal_machine([each for each in job.status()["machines"] if each["pod"] == pod][1])
+        machines = [each for each in job.status()["machines"] if each["pod"] == pod]
+        job.signal_machine(sorted(machines, key=lambda each: not each["root"])[victim])
         wait_until(lambda: job.status()["pods"][pod]["rollbacks"] >= 1, "the rollback")
     wait_for_more_supersteps()
     gate.touch()
     result = job.finish()
     assert result.status == 0, result.stderr
     numbers = [int(line) for line in result.stdout.split()]
-    assert numbers == [at // 6 for at in range(len(numbers))]
+    if victim == 0:  # the root's crash may repeat the lines that were on their way
+        numbers = list(dict.fromkeys(numbers))
+    assert numbers == list(range(len(numbers))) and len(numbers) % 6 == 0

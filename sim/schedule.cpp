@@ -36,6 +36,11 @@ Features features_of(std::uint64_t seed) {
           .fetches = seed >= kFirstSeedWithFetches};
 }
 
+// Seats then outlast a crash whenever they can, whatever else the program does.
+bool claims_a_stencil(std::uint64_t seed) {
+  return seed >= kFirstSeedOfSwaps || Random(mix(seed, 21)).percent(40);
+}
+
 Script script_of(std::uint64_t seed, const Scenario& scenario) {
   const Shape& shape = scenario.settings.shape;
   return seed >= kFirstSeedOfSwaps
@@ -52,6 +57,7 @@ class Schedule : Observer {
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
                [this, seed](Port& port) {
                  const auto look = [this] { return mix(0, ++looks_); };
+                 if (claims_a_stencil(seed)) port.send(from_worker::HasStencil{});
                  seed >= kFirstSeedOfSwaps ? play_swaps(port, script_, look)
                                            : play(port, script_, look);
                }),
@@ -75,6 +81,7 @@ class Schedule : Observer {
       progress_.allow_more_time();
       if (!hits_machines_singly(kind)) stalls_.excuse();
       was_faulted_ = true;
+      has_sickened_a_disk_ |= kind == FaultKind::kSickMachine && victim.host().disk.full;
       shortages_.note_fault();
       faults_in_run_.insert(kind);
       copies_.expect_nothing();
@@ -347,8 +354,7 @@ class Schedule : Observer {
       ++coverage_["went back to an older save"];
     } else if (reason.ends_with("--without-majority")) {
       const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk") ||
-                                 coverage_.contains("fault: dead disk") ||
-                                 coverage_.contains("fault: sick machine") ||
+                                 coverage_.contains("fault: dead disk") || has_sickened_a_disk_ ||
                                  lacks_a_first_record();
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
@@ -394,7 +400,8 @@ class Schedule : Observer {
   std::uint64_t looks_ = 0;  // that programs have taken, to observe something
 
   bool was_cut_at_end_ = false;  // so some could not be told that the job had finished
-  bool was_faulted_ = false;     // in this run
+  bool has_sickened_a_disk_ = false;
+  bool was_faulted_ = false;  // in this run
 };
 
 }  // namespace

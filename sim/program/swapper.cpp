@@ -11,7 +11,7 @@ namespace {
 
 // These are far shorter than a random program's, which has inner loops.
 constexpr std::uint64_t kSwapsForASuperstep = 4;
-// Each part ends with a collective, after which a crash rolls back the whole pod.
+// Each part ends with a collective, in which the pod meets.
 constexpr Index kParts = 2;
 
 struct Rim {

@@ -77,6 +77,11 @@ void Agent::stir() {
 }
 
 void Agent::hear(Rank rank, const FromWorker& message) {
+  // Programs here have no files, so some rounds stand for a write.
+  constexpr std::uint64_t kRoundsForAWrite = 500;
+  const auto* sent = std::get_if<from_worker::Send>(&message);
+  if (sent && mix(sent->position.ordinal(), index(rank)) % kRoundsForAWrite == 0)
+    post(input::FileChanged{.follows_a_loop = true});
   post(input::WorkerSaid{rank, decode<FromWorker>(holdings_.admit(encode(message)))});
 }
 

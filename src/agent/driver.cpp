@@ -319,6 +319,7 @@ void Driver::on_turn() {
     on_input(input::DiskFailed{*hang, disk_.is_in_archive() || causes_.is_in_archive()});
   workers_.tick(clock());
   if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
+  inputs_.tell_of_changes();
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();
   const Time now = clock();
@@ -415,7 +416,9 @@ void Driver::transmit(effect::Transmit effect) {
 void Driver::perform(effect::StartWorker effect) {
   has_news_ = true;
   memory_watch_.make_room_for_workers();
-  workers_.start(effect.rank, results_ ? results_->admit(effect.rank, machine_->status())
+  const Seat seat =
+      Seating(options_.settings.shape, options_.settings.machines).seat_of(effect.rank);
+  workers_.start(effect.rank, results_ ? results_->admit(effect.rank, seat, machine_->status())
                                        : std::map<std::string, std::string>());
   if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
 }

@@ -137,6 +137,11 @@ struct SawSeats {
   POLDER_NO_FIELDS
 };
 
+// The program has declared a stencil, whose machines gain by going on through a mate's replay.
+struct HasStencil {
+  POLDER_NO_FIELDS
+};
+
 // For people, not for the protocol. Sent about twice a second, and before Done.
 struct Account {
   TimeSpent spent;
@@ -266,7 +271,8 @@ using FromWorker =
     std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
                  from_worker::Footprint, from_worker::Observed, from_worker::Reveal,
-                 from_worker::Addendum, from_worker::AwaitCauses, from_worker::SawSeats>;
+                 from_worker::Addendum, from_worker::AwaitCauses, from_worker::SawSeats,
+                 from_worker::HasStencil>;
 using ToWorker =
     std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt,
                  to_worker::RoomToSave, to_worker::Demand, to_worker::CausesSynced>;

@@ -52,6 +52,11 @@ struct WorkerEnded {
   std::string how;       // as in "exited with status 3: <the end of its standard error>"
 };
 
+// Some worker is about to write or remove a file. Comes before all that it says afterwards.
+struct FileChanged {
+  bool follows_a_loop = false;  // or is in one. Otherwise the program may only be starting
+};
+
 // A key under kWatchedPrefix. May be late, repeated or stale, but the newest comes in the end.
 struct StoreChanged {
   StoreEntry entry;
@@ -138,12 +143,13 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input = std::variant<
-    input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded, input::StoreChanged,
-    input::StoreListed, input::StoreAnswered, input::StoreExamined, input::FileWritten,
-    input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
-    input::DrainAsked, input::Flowing, input::Stalled, input::ResultsDelivered, input::EntrySet>;
+using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::StoreExamined, input::FileWritten, input::RecordWritten,
+                           input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
+                           input::Printed, input::PrintFailed, input::Probed, input::Weighed,
+                           input::StopAsked, input::DrainAsked, input::Flowing, input::Stalled,
+                           input::ResultsDelivered, input::EntrySet, input::FileChanged>;
 
 namespace effect {
 
@@ -237,8 +243,8 @@ struct DeliverResults {
   Save save;
 };
 
-// For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, save,
-// job_save, protected, finish, fail and halt. Only one machine notes each.
+// For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, kept,
+// replayed, save, job_save, protected, finish, fail and halt. Only one machine notes each.
 struct Note {
   std::string kind;
   std::string text;

@@ -175,6 +175,9 @@ void Machine::Parts::handle(Input input, Time now) {
                 .note_read(std::move(read));
           },
           [&](input::Spilled& spilled) { pod_member_->note_spilled(spilled); },
+          [&](input::FileChanged& change) {
+            if (pod_member_) pod_member_->note_change(change);
+          },
           [&](input::DiskFailed& failed) { note_failure(failed); },
           [&](input::Printed& printed) {
             context_.decisions.has_kept_lines |= printed.is_only_kept;

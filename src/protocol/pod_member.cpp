@@ -55,8 +55,9 @@ void PodMember::suspend_or_stop_workers() {
   const auto is_still_own = [&](const auto& entry) {
     return context_.roster->occupant(entry.first).id == context_.self.id;
   };
-  // Collected files of a later view take the place of an earlier view's, whatever their position.
-  if (!has_lost_a_machine || context_.settings.notes_results) return stop_workers();
+  if (!has_lost_a_machine || !context_.decisions.has_stencil ||
+      (term_ && term_->needs_all_to_replay))
+    return stop_workers();
   if (!std::ranges::all_of(workers_by_seat_, is_still_own) || triage_.has_a_symptom() ||
       is_stranded(context_, view()) || !reads_.is_idle() || causes_.has_waiting_worker())
     return stop_workers();
@@ -75,7 +76,8 @@ SeatWorkers* PodMember::suspended_workers_of(Rank rank) {
 }
 
 void PodMember::end_suspension(Seat seat, SeatWorkers& seat_workers) {
-  if (!seat_workers.can_outlast_rollback_to(*orders_.standing.start) ||
+  if (!orders_.standing.has_survivors ||
+      !seat_workers.can_outlast_rollback_to(*orders_.standing.start) ||
       !observations_.has_kept_log(seat))
     return seat_workers.stop();
   for (input::WorkerSaid& said : seat_workers.go_on()) take(said.rank, std::move(said.message));
@@ -88,6 +90,9 @@ void PodMember::end_suspension(Seat seat, SeatWorkers& seat_workers) {
 
 void PodMember::enter_view() {
   context_.post.set_postmark({pod_, view().number});
+  const bool has_changed_files = std::ranges::any_of(workers_by_seat_, [&](const auto& entry) {
+    return entry.second.has_changed_files_since(orders_.standing.base);
+  });
   suspend_or_stop_workers();
   for (const Seat seat : context_.seating.seats(pod_)) {
     if (context_.roster->occupant(seat).id == context_.self.id) {
@@ -98,6 +103,10 @@ void PodMember::enter_view() {
   }
   orders_.limits.back() = {};  // the pod's own rounds start afresh
   term_.emplace(context_, pod_);
+  term_->had_changed_files = has_changed_files;
+  for (const auto& [seat, seat_workers] : workers_by_seat_) {
+    if (!view().fault.empty()) term_->replay_timers.try_emplace(seat, context_, seat);
+  }
   hang_watch_.enter_view();
   triage_.enter_view();
   publication_store_.note_new_view();
@@ -134,7 +143,13 @@ void PodMember::receive(Letter letter) {
   std::visit(
       Overloaded{
           [&](RoundMessage& message) { pass_on(from, std::move(message)); },
-          [&](Query& query) { read_server_.receive(from, std::move(query)); },
+          [&](Query& query) {
+            for (const Lookup& lookup : query.lookups) {
+              const auto owner = workers_by_seat_.find(context_.seating.seat_of(lookup.owner));
+              if (owner != workers_by_seat_.end()) owner->second.note_read(lookup);
+            }
+            read_server_.receive(from, std::move(query));
+          },
           [&](Answer& answer) { reads_.receive(from.id, std::move(answer)); },
           [&](WantImage& want) { image_store_.serve(from, want.item); },
           [&](ReadingImage& word) { image_store_.note_reading(word.item); },
@@ -210,16 +225,20 @@ void PodMember::obey(Orders orders) {
   }
 }
 
-// A worker may speak between the input that stops it and the effect that kills it.
+// A worker may speak between the input that stops it and the effect that kills it. And a
+// replay that all must join may reach no save first.
 bool PodMember::is_running(Rank rank) const {
   const auto seat_workers = workers_by_seat_.find(context_.seating.seat_of(rank));
-  return seat_workers != workers_by_seat_.end() && seat_workers->second.is_started();
+  return seat_workers != workers_by_seat_.end() && seat_workers->second.is_started() &&
+         !term_->needs_all_to_replay;
 }
 
 void PodMember::take(Rank rank, FromWorker message) {
   if (failure_) return;  // it may be the agent's, about an input on which this message rests
   if (std::holds_alternative<from_worker::SawSeats>(message)) {
     take_newer(context_.entries, {{kSeesSeatsEntry, {1}}});
+  } else if (std::holds_alternative<from_worker::HasStencil>(message)) {
+    context_.decisions.has_stencil = true;
   } else if (SeatWorkers* suspended = suspended_workers_of(rank)) {
     suspended->set_aside({rank, std::move(message)});
   } else if (is_running(rank) && !observations_.takes(rank, message)) {
@@ -231,6 +250,7 @@ void PodMember::pass_on(Rank rank, FromWorker message) {
   const Seat seat = context_.seating.seat_of(rank);
   if (!is_running(rank)) return;
   if (auto* read = std::get_if<from_worker::Read>(&message)) {
+    for (const Lookup& lookup : read->lookups) workers_by_seat_.at(seat).note_read(lookup);
     reads_.begin(rank, std::move(*read));
   } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
     read_server_.receive(rank, std::move(*reveal));
@@ -260,6 +280,16 @@ void PodMember::note_end(const input::WorkerEnded& ended) {
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
   if (position) triage_.note_death(ended, *position);
+}
+
+// A replay's write may undo a later one of a survivor, which must then make that again.
+void PodMember::note_change(const input::FileChanged& change) {
+  bool is_in_a_replay = false;
+  for (auto& [seat, seat_workers] : workers_by_seat_)
+    is_in_a_replay |= seat_workers.note_change(change);
+  if (!is_in_a_replay || !orders_.standing.has_survivors) return;
+  if (!term_->has_orders) return stop_workers();
+  term_->needs_all_to_replay = context_.stirred = true;
 }
 
 void PodMember::note_spilled(const input::Spilled& spilled) {
@@ -367,6 +397,9 @@ void PodMember::think() {
   if (term_->has_orders && (is_idle || start_workers())) {
     image_store_.follow(orders_.standing);
   }
+  for (auto& [seat, timer] : term_->replay_timers) {
+    if (term_->has_orders) timer.observe(workers_by_seat_.at(seat), orders_);
+  }
   if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.chase();
   reads_.chase();
@@ -412,12 +445,14 @@ void PodMember::report() {
               .copied = orders_.standing.copied,
               .committed = context_.decisions.committed,
               .is_newcomer = is_newcomer_};
+  standing.has_changed_files = term_->had_changed_files;
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
   standing.has_files =
       term_->reported.has_files || (term_->has_orders && image_store_.has_its_files());
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
     standing.running = standing.running && seat_workers.is_started();
+    standing.is_suspended = standing.is_suspended || seat_workers.is_suspended();
     standing.condition.include(seat_workers.condition());
   }
   standing.condition.store = context_.store_health;
@@ -437,7 +472,7 @@ void PodMember::report() {
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
-    for (std::size_t level = 0; level + 1 < report.logged.size(); ++level) {
+    for (std::size_t level = 0; level < report.logged.size(); ++level) {
       report.logged[level] = std::max(
           report.logged[level], seat_workers.exchange(static_cast<Level>(level)).last_logged());
     }
@@ -493,6 +528,7 @@ void PodMember::change_view_if_needed() {
       view_changer.propose(*cure, base);
     return;
   }
+  if (term_->needs_all_to_replay) return view_changer.propose({}, base);
   if (!term_->leader) return;
   const Orders::Standing& pod = orders_.standing;
   const bool may_lack_logs = term_->has_orders && !pod.all_running && !pod.dismissed;

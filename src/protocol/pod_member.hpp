@@ -13,6 +13,7 @@
 #include "protocol/rounds/printer.hpp"
 #include "protocol/rounds/read_server.hpp"
 #include "protocol/rounds/reads.hpp"
+#include "protocol/rounds/replay_timer.hpp"
 #include "protocol/rounds/seat_workers.hpp"
 #include "protocol/saves/copy_receiver.hpp"
 #include "protocol/saves/image_store.hpp"
@@ -28,6 +29,7 @@ class PodMember {
   void receive(Letter letter);
   void take(Rank rank, FromWorker message);
   void note_end(const input::WorkerEnded& ended);
+  void note_change(const input::FileChanged& change);
   void note_spilled(const input::Spilled& spilled);
   void note_printed();
   void receive(const input::StoreListed& spares);
@@ -71,7 +73,10 @@ class PodMember {
     std::optional<PodLeader> leader;
     std::optional<RankMover> rank_mover;  // with the leader
     bool has_orders = false;
+    bool had_changed_files = false;  // as in its report
+    bool needs_all_to_replay = false;
     ConditionTimer restoring;
+    std::map<Seat, ReplayTimer> replay_timers;
     Report::Standing reported;
     Throttle heartbeat;
   };

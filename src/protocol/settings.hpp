@@ -55,7 +55,6 @@ struct Settings {
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit
   bool crowded = false;                          // this host has more workers than cores
   bool delivers_results = false;  // this host's result files are copied to the launcher's
-  bool notes_results = false;     // they may be, now or later, so each write is noted with its view
   // Above 1, all machines share one host that has far more workers than cores. An agent there may
   // wait long for a core, so it does its chores that many times less often.
   unsigned overload = 1;

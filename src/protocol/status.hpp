@@ -39,6 +39,7 @@ struct Status {
   std::uint64_t seat_memory_bytes = 0;  // that a spare will need for its workers
   std::optional<Exclusion> exclusion;   // while this machine is kept out
   std::uint64_t seat_save_bytes = 0;    // and for each copy of a save
+  bool has_stencil = false;             // as in JobDecisions
 };
 
 // A spare has no pod member.

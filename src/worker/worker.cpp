@@ -200,6 +200,7 @@ StateId Worker::declare_ghosts(std::string_view name, ArrayId array, std::span<c
 void Worker::declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) {
   const StateId state = declare_state(name, core::element_of<std::byte>(), {});
   catalog_[state].stand_for(std::move(keepsake));
+  agent_.send(from_worker::HasStencil{});
 }
 
 void Worker::declare_input(const std::string& path) {

@@ -46,6 +46,31 @@ TEST(PlaceTest, ARollbackOrAResumeTakesBackWhatCameAfterItsSave) {
   EXPECT_TRUE(precedes(at(30, 0, 0, 1), at(40, 1))) << "it takes back nothing of another pod";
 }
 
+Place in_a_stencil(std::uint64_t outer, unsigned seat, unsigned view) {
+  Place place = at(outer, 0, 0, view);
+  place.seat = Seat{seat};
+  place.started_alone = view > 0;
+  return place;
+}
+
+TEST(PlaceTest, ASeatThatStartsAloneTakesBackOnlyItsOwnWrites) {
+  EXPECT_TRUE(precedes(in_a_stencil(40, 1, 0), in_a_stencil(30, 1, 1)));
+  EXPECT_FALSE(precedes(in_a_stencil(40, 0, 0), in_a_stencil(30, 1, 1)));
+  EXPECT_TRUE(precedes(in_a_stencil(30, 1, 1), in_a_stencil(40, 0, 0)));
+  EXPECT_TRUE(precedes(in_a_stencil(20, 0, 0), in_a_stencil(30, 1, 1)));
+}
+
+TEST(HistoryTest, ASurvivorsOpenEndedVersionRacesWithAMatesReplay) {
+  const auto races = [](unsigned seat) {
+    Version changed = version(1, in_a_stencil(20, seat, 0), 7);
+    changed.place.is_open_ended = true;
+    return copied({version(2, in_a_stencil(30, 1, 1), 8), version(3, at(31, 1), 9), changed})
+        .has_race();
+  };
+  EXPECT_TRUE(races(0));
+  EXPECT_FALSE(races(1)) << "the replay has taken back what the lost machine left";
+}
+
 TEST(PlaceTest, AWriteThatWasNotHeardIsOrderedOnlyByRunsAndViews) {
   const Place unheard{1, {{Pod{0}, ViewNumber{0}}, {Pod{1}, ViewNumber{0}}}};
   EXPECT_FALSE(precedes(unheard, at(9)) || precedes(at(9), unheard));

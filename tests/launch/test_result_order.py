@@ -381,6 +381,35 @@ def test_what_a_crash_leaves_unheard_loses_to_the_replay(lab, ssh, launch):
     assert (lab.work / "results/table").read_text() == "whole"
 
 
+@pytest.mark.parametrize("gate, starts", [(1, 4), (5, 6)], ids=["before", "after"])
+def test_survivors_go_on_only_after_a_crash_before_the_writes_and_the_last_file_wins(
+    lab, launch, gate, starts
+):
+    body = """
+        write("", f"{SHARED}/started-{job.rank}-{host}-{os.getpid()}")
+        grid = polder.Stencil(job, "grid", (60, 60), 1)
+        cells = grid.field(np.int64)
+        for step in job.supersteps(6):
+            grid.advance(2, lambda part: part.write(cells).fill(1))
+            if step.number == 2 + job.rank:
+                write(str(job.rank))
+            if step.number == GATE:
+                os.write(2, b"rank %d has arrived\\n" % job.rank)
+                wait_for("back")
+    """
+    job = launch(body.replace("GATE", str(gate)), more=["--save-every", "job=1000"])
+    wait_until(lambda: job.stderr.count("has arrived") == 3, "the gate")
+    job.wait_for(lambda now: now["pods"][0]["protected"])
+    host = next(lab.shared.glob("started-1-*")).name.split("-")[2]
+    lab.power_off(host)
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"])
+    wait_until(lambda: len([*lab.shared.glob("started-1-*")]) == 2, "the replay")
+    (lab.shared / "back").touch()
+    finish(job)
+    assert (lab.work / "results/table").read_text() == "2"
+    assert len([*lab.shared.glob("started-*")]) == starts
+
+
 def test_a_program_may_empty_the_folder_with_its_manifest(lab, launch):
     body = """
         for step in job.supersteps(3):

@@ -89,7 +89,12 @@ std::map<std::string, std::string> Gate::environment() const {
           {"ASAN_OPTIONS", appended("ASAN_OPTIONS", "verify_asan_link_order=0")}};
 }
 
+void Gate::tell_of_changes() {
+  if (const std::optional<input::FileChanged> change = server_.take_change()) on_input_(*change);
+}
+
 void Gate::pass(Input from_workers) {
+  tell_of_changes();
   // A worker that has found an argument changed may fail for that reason, and cannot name it.
   const bool is_failure = said<from_worker::Fail>(from_workers) != nullptr;
   if (is_failure && (failure_ || !server_.has_arguments_to_check()))

@@ -27,6 +27,7 @@ class Gate {
   // Passes it on to `on_input`, at once or later, but in order. A save gains the job's inputs.
   void pass(Input from_workers);
   void forget(Rank stopped);
+  void tell_of_changes();  // to files, by workers. `pass` does that too
 
   // Takes the job's inputs out of the save that a worker starts from.
   void prepare(to_worker::Start& start);

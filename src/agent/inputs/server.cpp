@@ -45,7 +45,17 @@ void Server::guarded(const std::function<void()>& work) {
   }
 }
 
+std::optional<input::FileChanged> Server::take_change() {
+  if (!has_change_ || !has_change_.exchange(false)) return std::nullopt;
+  return input::FileChanged{has_change_after_a_loop_.exchange(false)};
+}
+
 void Server::serve(const Caller& caller) {
+  if (const input_socket::Request& request = caller.question.request;
+      changes(request.act) || request.act == input_socket::Act::kUpdate) {
+    if (request.moves > 0) has_change_after_a_loop_ = true;
+    has_change_ = true;
+  }
   const std::size_t copies = contents_.copy_count();
   Answer answer;
   try {

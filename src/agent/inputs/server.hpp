@@ -11,6 +11,7 @@
 #include "agent/inputs/ledger/publisher.hpp"
 #include "agent/options.hpp"
 #include "model/snapshot.hpp"
+#include "protocol/io.hpp"
 
 namespace polder::inputs {
 
@@ -27,12 +28,13 @@ class Server {
   Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,
          Handlers handlers);
 
-  // Any thread may call these five. Each is up to date before a worker gets its answer.
+  // Any thread may call these six. Each is up to date before a worker gets its answer.
   const std::string& socket_name() const { return listener_.name(); }
   bool has_records() const { return has_records_; }
   bool has_files_to_check() const { return has_files_to_check_; }
   bool has_arguments_to_check() const { return has_arguments_to_check_; }
-  bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
+  bool is_settled() const { return is_settled_; }   // the store has all, and no doubt is left
+  std::optional<input::FileChanged> take_change();  // since the last call
 
   void begin(const Plan& plan);
   void hear(const StoreEntry& entry);
@@ -94,6 +96,8 @@ class Server {
   std::atomic<bool> has_files_to_check_ = false;
   std::atomic<bool> has_arguments_to_check_ = false;
   std::atomic<bool> is_settled_ = true;
+  std::atomic<bool> has_change_ = false;
+  std::atomic<bool> has_change_after_a_loop_ = false;
 };
 
 }  // namespace polder::inputs

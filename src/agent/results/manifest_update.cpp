@@ -196,10 +196,12 @@ void ManifestUpdate::enter(const ListedFile& file) {
 
 void ManifestUpdate::enter_stays() {
   unheard_ = {.run = manifest_.run, .is_open_ended = true};
+  std::set<Seat> seats;
   const auto note_view = [&](const Stay& stay) {
     if (stay.run != manifest_.run) return;
     ViewNumber& view = unheard_.views[stay.pod];
     view = std::max(view, stay.view);
+    seats.insert(stay.seats.begin(), stay.seats.end());
   };
   for (const auto& [machine, stay] : heard_.stays) {
     note_view(stay);
@@ -211,6 +213,7 @@ void ManifestUpdate::enter_stays() {
   for (const auto& [machine, known] : manifest_.stays) {
     if (!known.second.is_over) note_view(known.second);
   }
+  if (seats.size() == 1) unheard_.seat = *seats.begin();
 }
 
 void ManifestUpdate::enter(const Listing& listing) {

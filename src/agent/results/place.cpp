@@ -7,9 +7,12 @@ namespace polder::results {
 // A resume or a rollback takes back what came after its save, however far that had got.
 bool precedes(const Place& earlier, const Place& later) {
   if (earlier.run != later.run) return earlier.run < later.run;
+  const bool are_of_two_seats = earlier.seat && later.seat && earlier.seat != later.seat;
   for (const auto& [pod, view] : earlier.views) {
     const auto other = later.views.find(pod);
-    if (other != later.views.end() && other->second != view) return view < other->second;
+    if (other == later.views.end() || other->second == view) continue;
+    const bool is_older = view < other->second;
+    if (!are_of_two_seats || !(is_older ? later : earlier).started_alone) return is_older;
   }
   if (earlier.is_open_ended) return false;
   const auto [one, other] = std::ranges::mismatch(earlier.steps, later.steps);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "model/ids.hpp"
@@ -16,9 +17,12 @@ struct Place {
   // level, the boundaries that this had passed, and so on. Empty if the write was not heard.
   std::vector<std::uint64_t> steps;
   bool is_open_ended = false;  // it was written there or at any later position
+  std::optional<Seat> seat;    // the writer's, if that is known
+  bool started_alone =
+      false;  // its view took back nothing of the pod's other seats, for all it knows
 
   bool operator==(const Place&) const = default;
-  POLDER_FIELDS(run, views, steps, is_open_ended)
+  POLDER_FIELDS(run, views, steps, is_open_ended, seat, started_alone)
 };
 
 // Whether a file from `later` replaces one from `earlier`. If neither precedes the other, the

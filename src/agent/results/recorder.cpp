@@ -48,9 +48,9 @@ void Recorder::follow(const Status& status) {
   if (instructions_.mode != Mode::kDeferred) keeping_ = std::jthread([this] { keep_books(); });
 }
 
-std::map<std::string, std::string> Recorder::admit(Rank rank, const Status& status) {
+std::map<std::string, std::string> Recorder::admit(Rank rank, Seat seat, const Status& status) {
   follow(status);
-  auto variables = listener_.admit(rank, status);
+  auto variables = listener_.admit(rank, seat, status);
   // A crash may swallow the first notices. Their files must still be known to be of this view.
   const ViewNumber view =
       status.pod ? status.pods.at(index(*status.pod)).view.number : ViewNumber();

@@ -25,7 +25,7 @@ class Recorder {
 
   void follow(const Status& status);  // which may name the job
   void follow(const ChainLink& link) { listener_.follow(link); }
-  std::map<std::string, std::string> admit(Rank rank, const Status& status);
+  std::map<std::string, std::string> admit(Rank rank, Seat seat, const Status& status);
   void perform(const effect::DeliverResults& effect);
   void close(const std::optional<Ending>& ending);  // once the workers are stopped
 

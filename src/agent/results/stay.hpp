@@ -33,10 +33,11 @@ struct Stay {
   bool is_over = false;
   std::set<std::uint64_t> ancestors;  // of that run
   bool has_removed_books = false;     // a worker has, with the launcher's folder
+  std::set<Seat> seats;               // that it has filled
 
   bool operator==(const Stay&) const = default;
   POLDER_FIELDS(machine, edition, host, run, pod, view, spans, is_over, ancestors,
-                has_removed_books)
+                has_removed_books, seats)
 };
 
 }  // namespace polder::results

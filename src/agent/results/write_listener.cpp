@@ -40,14 +40,19 @@ WriteListener::WriteListener(Shape shape, const Member& self, const Instructions
   ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
 }
 
-std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status& status) {
+std::map<std::string, std::string> WriteListener::admit(Rank rank, Seat seat,
+                                                        const Status& status) {
   const Pod pod = shape_.pod_of(rank);
   if (status.pod != pod || !status.pods.at(index(pod)).start) return {};  // it is stopped at once
   const PodStatus& own = status.pods[index(pod)];
   const std::scoped_lock lock(mutex_);
   follow_workers();
   if (!starts_.empty()) extend_visit();
-  if (std::exchange(stay_.view, own.view.number) != own.view.number) workers_.clear();
+  std::erase_if(workers_, [&](const auto& one) {
+    return std::ranges::count(status.seats, starts_[one.second.start].seat) == 0;
+  });
+  stay_.view = own.view.number;
+  stay_.seats.insert(seat);
   stay_.run = status.run;
   stay_.pod = pod;
   extend_visit();
@@ -64,7 +69,8 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status&
   });
   if (span == stay_.spans.end())
     span = stay_.spans.insert(span, {rank, page.ordinal, page.ordinal, stay_.view == ViewNumber{}});
-  starts_.push_back({rank, stay_.view, static_cast<std::size_t>(span - stay_.spans.begin())});
+  starts_.push_back({rank, stay_.view, static_cast<std::size_t>(span - stay_.spans.begin()), seat,
+                     status.has_stencil && stay_.view > ViewNumber{}});
 
   constexpr std::string_view kWhat = "cannot make a page for a worker's position";
   Descriptor file(checked(::memfd_create("polder-position", MFD_CLOEXEC), kWhat));
@@ -106,6 +112,8 @@ void WriteListener::close(bool ends_run) {
 Place WriteListener::place_of(const Page& page) const {
   const Start& start = starts_[page.start];
   Place place{stay_.run, {{shape_.pod_of(start.rank), start.view}}};
+  place.seat = start.seat;
+  place.started_alone = start.is_alone;
   for (const Level level : shape_.levels()) {
     if (level != kJobLevel) place.steps.push_back(index(shape_.group(level, start.rank).first));
     place.steps.push_back(page.boundaries.at(index(level)));

@@ -17,7 +17,7 @@ class WriteListener {
   WriteListener(Shape shape, const Member& self, const Instructions& instructions);
 
   // For a worker that is about to start. Returns the variables that it needs.
-  std::map<std::string, std::string> admit(Rank rank, const Status& status);
+  std::map<std::string, std::string> admit(Rank rank, Seat seat, const Status& status);
 
   void follow(const ChainLink& link);  // of the present run
 
@@ -36,6 +36,8 @@ class WriteListener {
     Rank rank{};
     ViewNumber view{};
     std::size_t span = 0;
+    Seat seat{};
+    bool is_alone = false;
   };
   struct Worker {
     Descriptor page;
@@ -64,7 +66,7 @@ class WriteListener {
   Arrivals arrivals_;
   Visits visits_;
   std::vector<Start> starts_;
-  std::map<Rank, Worker> workers_;  // of the latest view
+  std::map<Rank, Worker> workers_;  // of the machine's present seats
   std::string unread_;
   Batch heard_;
 };

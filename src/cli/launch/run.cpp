@@ -198,9 +198,8 @@ int run_job(RunOptions options) {
   if (!fleet && !launches_locally(options)) {
     agent = agent_options_of(options);
     agent->settings.has_every_disk = is_local_agent || settings.lone;
-    agent->settings.notes_results = options.job_directory == options.directory;
     agent->settings.delivers_results =
-        agent->settings.notes_results && results::is_collected(options.directory);
+        options.job_directory == options.directory && results::is_collected(options.directory);
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {

@@ -95,6 +95,11 @@ void PodLeader::choose_start() {
       limits_[level].horizon = std::max(limits_[level].horizon, report.logged.at(level));
     }
   }
+  const auto any_says = [&](bool Report::Standing::*word) {
+    return !member_reports_.all([&](const Report& report) { return !(report.standing.*word); });
+  };
+  orders_.has_survivors =
+      any_says(&Report::Standing::is_suspended) && !any_says(&Report::Standing::has_changed_files);
   measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
   if (view_.number == ViewNumber{}) return catch_up_with_other_origins();
   if (!is_running()) return;

@@ -187,6 +187,11 @@ void Barrier::chase() {
   }
 }
 
+void Barrier::forget_after(Round round) {
+  rounds_.erase(rounds_.upper_bound(round), rounds_.end());
+  wanted_.erase(wanted_.upper_bound(round), wanted_.end());
+}
+
 void Barrier::trim(Round floor) {
   floor_ = std::max(floor_, floor);
   rounds_.erase(rounds_.begin(), rounds_.upper_bound(floor_));

@@ -69,6 +69,7 @@ class Barrier {
   void receive(const Contact& sender, const RoundMessage& message);
   void chase();
   void trim(Round floor);
+  void forget_after(Round round);
 
  private:
   static constexpr WantCount kUnasked{.again = true};

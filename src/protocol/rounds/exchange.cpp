@@ -242,13 +242,14 @@ void Exchange::accept(Seat from, Round round, Batch batch) {
   inbox_.add(from, round, std::move(batch), round <= sent_ + 1);
   // While batches keep coming, the rest are probably behind them.
   if (!in_pod_ && round == sent_ && !is_replaying()) asking_.hold_until(context_.now + kPatience);
-  if (!in_pod_) return;
-  // The sender has passed the round before, and pod-mates never roll back alone. Freeing its batch
-  // now, not at the next floor, lets the next step reuse memory that is still in the cache.
+  if (!in_pod_ || keeps_passed_rounds_) return;
+  // The sender has passed the round before. Freeing its batch now, not at the next floor, lets the
+  // next step reuse memory that is still in the cache.
   const auto before = log_.find(Round{index(round) - 1});
   if (before == log_.end()) return;
   if (const auto sent = before->second.batches.find(from); sent != before->second.batches.end()) {
     free_parcels(before->second, sent->second);
+    note_unrepeatable(before->first);
   }
 }
 
@@ -327,12 +328,21 @@ void Exchange::deliver(const LogEntry& entry) {
   if (open) charge_bookkeeping(sent_, barrier_.total(sent_)->tally);
   delivered_ = sent_;
   // All of the group has sent this round, so it has passed the one before.
-  if (open && (in_pod_ || !context_.settings.protect)) release(Round{index(delivered_) - 1});
+  if (!open || (!in_pod_ && context_.settings.protect)) return;
+  if (!keeps_passed_rounds_ && delivered_ > outlasted_) release(Round{index(delivered_) - 1});
+}
+
+// So it passes no later round before their replay has come that far.
+void Exchange::note_mates_start_again() {
+  outlasted_ = sent_;
+  barrier_.forget_after(sent_);
+  inbox_.forget_after(sent_);
 }
 
 // Nobody will replay this round. Memory that is freed now need not be faulted in for the next.
 void Exchange::release(Round round) {
   if (in_pod_ && level_ != kJobLevel) return trim(round);
+  note_unrepeatable(round);
   // The entry itself stays until its floor, because output may still be owed.
   publication_store_.trim(seat_, level_, round);
   for (auto entry = log_.upper_bound(std::exchange(released_, round));

@@ -32,6 +32,14 @@ class Exchange {
   void chase();
   void trim(Round floor);
 
+  // Within the pod, a round is freed as soon as a mate has passed it, unless this keeps it until
+  // the floor.
+  void keep_passed_rounds(bool keeps) { keeps_passed_rounds_ = keeps; }
+  // Whether mates that replay the pod's rounds after this one would get all that they need.
+  bool can_repeat_after(Round round) const { return std::max(floor_, unrepeatable_) <= round; }
+  void note_unrepeatable(Round round) { unrepeatable_ = std::max(unrepeatable_, round); }
+  void note_mates_start_again();
+
   bool is_behind() const { return sent_ < horizon_; }  // others have long had its next round
   Round floor() const { return floor_; }
   Round last_logged() const { return log_.empty() ? floor_ : log_.rbegin()->first; }
@@ -78,6 +86,9 @@ class Exchange {
   Round horizon_{};
   Round floor_{};
   Round released_{};
+  Round unrepeatable_{};
+  bool keeps_passed_rounds_ = false;
+  Round outlasted_{};  // up to here, a total may rest on what mates sent before a rollback
   std::vector<from_worker::Send> parts_;  // of round sent_ + 1
 
   Log log_;

@@ -37,6 +37,10 @@ std::map<Seat, Batch> Inbox::take(Round round) {
   return std::move(taken.mapped());
 }
 
+void Inbox::forget_after(Round round) {
+  while (!batches_.empty() && batches_.rbegin()->first > round) take(batches_.rbegin()->first);
+}
+
 void Inbox::trim(Round through) {
   while (!batches_.empty() && batches_.begin()->first <= through) take(batches_.begin()->first);
   take_dropped(through);

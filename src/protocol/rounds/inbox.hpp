@@ -25,6 +25,7 @@ class Inbox {
   bool has(Seat from, Round round) const;
   std::map<Seat, Batch> take(Round round);
   void trim(Round through);
+  void forget_after(Round round);
 
   // Those up to that round that were dropped and have not come again. Each is named once.
   std::set<std::pair<Round, Seat>> take_dropped(Round through);

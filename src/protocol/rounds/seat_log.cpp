@@ -57,6 +57,29 @@ void SeatLog::take(from_worker::Send part) {
   const Level level = part.level;
   if (outer_levels_.contains(level)) fits_ = false;
   exchange(level).take(std::move(part));
+  if (keeps_pod_rounds() && !has_room_for_pod_rounds()) has_overflowed_ = true;
+  in_pod().keep_passed_rounds(keeps_pod_rounds());
+}
+
+// Back to the base, so that a mate can replay while this seat goes on (journal/survivors.md).
+bool SeatLog::keeps_pod_rounds() const {
+  const Settings& settings = context_.settings;
+  return context_.decisions.has_stencil && settings.protect && !settings.lone && !has_overflowed_;
+}
+
+// They are given up before they would hold the workers back.
+bool SeatLog::has_room_for_pod_rounds() const {
+  const std::uint64_t kept = in_pod().log_bytes();
+  return kept + std::max(kept, bytes()) <= budget_bytes() &&
+         in_pod().last_logged() <= in_pod().floor() + kMaxLead / 2;
+}
+
+void SeatLog::trim(const Orders& orders) {
+  for (const Level level : outer_levels_)
+    exchange(level).trim(orders.limits.at(index(level)).floor);
+  const Round passed = orders.limits.back().floor;
+  const Round saved = orders.standing.base.position.levels.back().passed;
+  in_pod().trim(keeps_pod_rounds() ? std::min(passed, saved) : passed);
 }
 
 bool SeatLog::admits_delivery(Level level) {
@@ -94,6 +117,7 @@ std::uint64_t SeatLog::sum_of(std::uint64_t (Exchange::*bytes_of)() const) const
 std::uint64_t SeatLog::bytes() const { return sum_of(&Exchange::log_bytes); }
 
 void SeatLog::note_state(const Image& image) {
+  has_overflowed_ = false;
   const Blob pieces = encode(image.states).attachments;
   saved_bytes_ = std::max<std::uint64_t>(saved_bytes_, size_of(pieces));
   if (is_line(image.save)) publication_store_.note_line(seat_, pieces);
@@ -172,16 +196,16 @@ bool SeatLog::has_outgrown_the_state() const {
          sum_of(&Exchange::published_bytes) > std::max(kFewPublishedBytes, state_bytes() / 2);
 }
 
-bool SeatLog::leads_too_far(const Exchange& in_pod, Round round) const {
-  if (round > in_pod.floor() + kMaxLead) return true;
-  return in_pod.log_bytes() > kLeastLeadBytes && round > in_pod.floor() + kFreeLead &&
-         in_pod.log_bytes_before(Round{index(round) - kFreeLead}) >
+bool SeatLog::leads_too_far(Round round) const {
+  if (round > in_pod().floor() + kMaxLead) return true;
+  return in_pod().log_bytes() > kLeastLeadBytes && round > in_pod().floor() + kFreeLead &&
+         in_pod().log_bytes_before(Round{index(round) - kFreeLead}) >
              std::max(kLeastLeadBytes, budget_bytes() / 2);
 }
 
 bool SeatLog::holds_back(Level level, Round round, Superstep superstep,
                          const Orders& orders) const {
-  if (!outer_levels_.contains(level)) return leads_too_far(exchange(level), round);
+  if (!outer_levels_.contains(level)) return leads_too_far(round);
   const Orders::Limits& limits = orders.limits.at(index(level));
   if (round < limits.horizon) return false;
   const bool full = is_full();

@@ -15,10 +15,13 @@ class SeatLog {
 
   Exchange& exchange(Level level) { return *exchanges_.at(index(level)); }
   const Exchange& exchange(Level level) const { return *exchanges_.at(index(level)); }
+  Exchange& in_pod() { return *exchanges_.back(); }
+  const Exchange& in_pod() const { return *exchanges_.back(); }
 
   void stop();
   void start(Image image, const Orders& orders);
   void take(from_worker::Send part);
+  void trim(const Orders& orders);
   void attach_to(Image& image) const;
   void note_state(const Image& image);  // the budget follows its size
 
@@ -43,7 +46,9 @@ class SeatLog {
   std::uint64_t sum_of(std::uint64_t (Exchange::*bytes_of)() const) const;
   std::uint64_t state_bytes() const;
   bool has_outgrown_the_state() const;
-  bool leads_too_far(const Exchange& in_pod, Round round) const;
+  bool keeps_pod_rounds() const;
+  bool has_room_for_pod_rounds() const;
+  bool leads_too_far(Round round) const;
   bool may_be_over_budget() const;
   Blob logged_pieces(PublicationStore::Arrivals arrivals) const;
   bool fit_in_memory();
@@ -56,6 +61,7 @@ class SeatLog {
   std::vector<std::unique_ptr<Exchange>> exchanges_;
   std::uint64_t saved_bytes_ = 0;  // of the largest state so far
   bool fits_ = false;              // known to fit in memory since it last grew
+  bool has_overflowed_ = false;    // the pod's rounds have, since the last save
 };
 
 }  // namespace polder

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/spaces.hpp"
 #include "protocol/circumstances.hpp"
 
 namespace polder {
@@ -17,8 +18,8 @@ void SeatWorkers::stop() {
     if (!workers_[at].ended) context_.emit(effect::StopWorker{ranks_.first + at});
   }
   workers_.clear();
-  last_with_mates_ = {};
   set_aside_.reset();
+  changed_files_at_.reset();
   saves_.stop();
   log_.stop();
 }
@@ -45,15 +46,36 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
     context_.emit(effect::TellWorker{rank, std::move(start)});
     workers_.push_back({image.save.position});
   }
+  started_at_ = image.save.position.ordinal();
   log_.start(std::move(image), orders);
   obey(orders);
 }
 
-bool SeatWorkers::concerns_mates(const from_worker::Send& part) const {
-  const auto is_own = [&](Rank rank) { return ranks_.contains(rank); };
-  return part.level == context_.settings.shape.pod_level() &&
-         (part.level == kJobLevel || !part.sources || !std::ranges::all_of(*part.sources, is_own) ||
-          !std::ranges::all_of(part.parcels, is_own, &Parcel::to));
+// The reader starts again too. Its owner would otherwise replay unread, and outlast a second crash.
+// But what is read of a stencil's field is kept as an observed value.
+void SeatWorkers::note_read(const Lookup& lookup) {
+  if (lookup.level == context_.settings.shape.pod_level() &&
+      kind_of(lookup.space) != SpaceKind::kField)
+    log_.in_pod().note_unrepeatable(lookup.round + 1);
+}
+
+// What a program writes before its first loop, it writes after any rollback, however recent the
+// save.
+bool SeatWorkers::note_change(const input::FileChanged& change) {
+  if (workers_.empty()) return false;
+  const std::uint64_t ordinal = spread().slowest.ordinal();
+  if (!change.follows_a_loop && ordinal == started_at_) return false;
+  changed_files_at_ = ordinal;
+  return log_.in_pod().is_behind();
+}
+
+bool SeatWorkers::has_changed_files_since(const Save& save) const {
+  return changed_files_at_ >= save.position.ordinal();
+}
+
+void SeatWorkers::suspend(std::vector<input::WorkerSaid> unheard) {
+  set_aside_ = std::move(unheard);
+  log_.in_pod().note_mates_start_again();
 }
 
 // Workers that have sent nothing since the save lose next to nothing, and may have been read from.
@@ -61,7 +83,7 @@ bool SeatWorkers::can_outlast_rollback_to(const Save& save) const {
   const auto is_beyond = [&](const Worker& worker) {
     return !worker.ended && worker.position[kJobLevel].sent > save.position[kJobLevel].sent;
   };
-  return !workers_.empty() && last_with_mates_ <= save.position.levels.back().passed &&
+  return !workers_.empty() && log_.in_pod().can_repeat_after(save.position.levels.back().passed) &&
          std::ranges::all_of(workers_, is_beyond);
 }
 
@@ -72,9 +94,7 @@ void SeatWorkers::tell_all(const ToWorker& message) {
 }
 
 void SeatWorkers::obey(const Orders& orders) {
-  for (const Level level : context_.settings.shape.levels()) {
-    exchange(level).trim(orders.limits.at(index(level)).floor);
-  }
+  log_.trim(orders);
   if (!is_started()) return;
   for (const ToWorker& message : saves_.follow(orders.standing, spread().slowest))
     tell_all(message);
@@ -86,7 +106,6 @@ std::optional<Image> SeatWorkers::take(Rank rank, FromWorker message) {
     for (const Rank sender : Range<Rank>{rank, 1 + part->followers}) {
       workers_.at(ranks_.offset(sender)).position = part->position;
     }
-    if (concerns_mates(*part)) last_with_mates_ = part->position[part->level].sent;
     part->tally.claim.rank = rank;
     log_.take(std::move(*part));
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {

@@ -15,11 +15,15 @@ class SeatWorkers {
   void start(Image image, const Orders& orders, ObservedByRank observed = {});
   bool is_started() const { return !workers_.empty() && !is_suspended(); }
 
-  // A mate's replay needs only this seat's log, unless the seat has had a part in one of the pod's
-  // own rounds since the save. If not, its workers need not roll back (journal/survivors.md).
+  // Its workers need not roll back if its logs have all that a mate's replay from there will ask
+  // for. No log has what is read within the pod (journal/survivors.md).
   bool can_outlast_rollback_to(const Save& save) const;
+  void note_read(const Lookup& lookup);  // of this seat, or by it
+  // Returns whether its mates may be past a boundary that follows the change.
+  bool note_change(const input::FileChanged& change);
+  bool has_changed_files_since(const Save& save) const;
   // Until a new view has its orders, they get nothing, and what they say is set aside.
-  void suspend(std::vector<input::WorkerSaid> unheard) { set_aside_ = std::move(unheard); }
+  void suspend(std::vector<input::WorkerSaid> unheard);
   bool is_suspended() const { return set_aside_.has_value(); }
   void set_aside(input::WorkerSaid said) { set_aside_.value().push_back(std::move(said)); }
   std::vector<input::WorkerSaid> go_on() { return std::exchange(set_aside_, {}).value(); }
@@ -60,7 +64,6 @@ class SeatWorkers {
     }
   };
 
-  bool concerns_mates(const from_worker::Send& part) const;
   void tell_all(const ToWorker& message);
 
   Context& context_;
@@ -68,7 +71,8 @@ class SeatWorkers {
   SeatLog log_;
   SeatSaves saves_{context_, log_, ranks_.count};
   std::vector<Worker> workers_;
-  Round last_with_mates_{};  // of the pod's rounds
+  std::uint64_t started_at_ = 0;  // these two are ordinals of positions
+  std::optional<std::uint64_t> changed_files_at_;
   std::optional<std::vector<input::WorkerSaid>> set_aside_;
 };
 

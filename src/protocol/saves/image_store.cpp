@@ -39,7 +39,10 @@ void ImageStore::note_new_view() {
   const Roster& roster = *context_.roster;
   memory_duties_.clear();
   file_duties_.clear();
-  for (auto& [item, held] : images_) held.is_withheld = false;
+  for (auto& [item, held] : images_) {
+    held.is_withheld = held.is_withheld && delivering_.contains(held.save.point) &&
+                       roster.occupant(item.seat).id == context_.self.id;
+  }
   for (const Pod pod : std::set{*pod_, roster.previous(*pod_)}) {
     for (const Seat seat : context_.seating.seats(pod)) {
       if (includes(roster.holders(seat), context_.self.id)) memory_duties_.push_back(seat);
@@ -66,11 +69,13 @@ void ImageStore::keep(Seat seat, const Image& image) {
     return context_.roster->occupant(other).id == context_.self.id &&
            !holds(Item::image(other, image.save.point));
   };
-  if (std::ranges::none_of(memory_duties_, is_yet_to_save))
-    context_.emit(effect::DeliverResults{image.save});
+  if (std::ranges::any_of(memory_duties_, is_yet_to_save)) return;
+  delivering_.insert(image.save.point);
+  context_.emit(effect::DeliverResults{image.save});
 }
 
 void ImageStore::release(SavePoint point) {
+  delivering_.erase(point);
   for (auto& [item, held] : images_) {
     if (held.save.point == point && std::exchange(held.is_withheld, false)) offer_to_holders(item);
   }

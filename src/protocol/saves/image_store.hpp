@@ -17,7 +17,7 @@ class ImageStore {
 
   // A save that this machine has just taken. Its partner is offered it at once, and so need not
   // wait for the pod's slowest seat, and then for the leader. But a host that delivers results
-  // withholds it until `release`, or until the view changes.
+  // withholds it until `release`, or until a new view moves the seat.
   void keep(Seat seat, const Image& image);
   void release(SavePoint point);
   void expect(const Item& item, MachineId from);  // such an offer has come
@@ -85,6 +85,7 @@ class ImageStore {
   std::vector<Seat> memory_duties_;
   std::vector<Seat> file_duties_;  // third copies first
   std::map<Item, Held> images_;
+  std::set<SavePoint> delivering_;  // for which a `release` will come
   std::map<Item, ImageSearch> searches_;
 };
 

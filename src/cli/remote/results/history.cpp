@@ -1,6 +1,7 @@
 #include "cli/remote/results/history.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace polder::remote {
@@ -24,6 +25,8 @@ void note_views(results::Place& newest, const results::Place& place) {
   if (place.run > newest.run) newest = {.run = place.run};
   if (place.run != newest.run || place.is_open_ended) return;
   for (const auto& [pod, view] : place.views) newest.views[pod] = std::max(newest.views[pod], view);
+  newest.seat = place.started_alone ? place.seat : std::nullopt;
+  newest.started_alone = place.started_alone;
 }
 
 }  // namespace
@@ -31,8 +34,13 @@ void note_views(results::Place& newest, const results::Place& place) {
 std::vector<std::string> History::add(const Version& version) {
   // A replay has written the name again, although another pod's version may have replaced that.
   const results::Place& place = version.place;
-  if (place.is_open_ended && place.run == newest.run && precedes(place, newest)) return {};
-  note_views(newest, place);
+  const auto takes_it_back = [&](const results::Place& replay) {
+    return place.is_open_ended && place.run == replay.run && precedes(place, replay);
+  };
+  if (takes_it_back(newest) ||
+      std::ranges::any_of(newest_alone | std::views::values, takes_it_back))
+    return {};
+  note_views(place.started_alone ? newest_alone[place.seat.value()] : newest, place);
 
   const auto makes_it_idle = [&](const Version& leader) {
     if (leader.folder != version.folder || leader.folder == Version::kStray)

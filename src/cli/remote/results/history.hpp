@@ -44,6 +44,7 @@ struct History {
   Digest installed{};                  // the seal of the last copy that gave the name other bytes
   std::map<std::uint64_t, Digest> left_by;  // each run whose last version another run has replaced
   results::Place newest;  // the latest run that has written it, and each pod's latest view in that
+  std::map<Seat, results::Place> newest_alone;  // the same for each seat that started alone
 
   // Returns the files that were kept for versions that no longer race.
   std::vector<std::string> add(const Version& version);
@@ -59,7 +60,8 @@ struct History {
   bool wants(const Version& version, std::optional<Digest> file) const;
 
   bool operator==(const History&) const = default;
-  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, installed, left_by, newest)
+  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, installed, left_by, newest,
+                newest_alone)
 };
 
 }  // namespace polder::remote

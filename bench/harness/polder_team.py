@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from .record import Crash
+from .record import Crash, Replay
 from .report import crash_cost
 from .runs import Run
 from .team import Machine, Site, Team
@@ -131,9 +131,13 @@ class PolderTeam(Team):
 
     def _keep_events(self) -> None:
         with contextlib.suppress(FileNotFoundError):
-            shutil.copy(
-                self._directory / "events.jsonl", self.site.out / f"events-{self._lives}.jsonl"
-            )
+            kept = self.site.out / f"events-{self._lives}.jsonl"
+            shutil.copy(self._directory / "events.jsonl", kept)
+            for event in map(json.loads, kept.read_text().split("\n")[:-1]):
+                if event["kind"] == "replayed":
+                    parts = [event[f"{part}_us"] / 1e6 for part in ("fetch", "restart", "replay")]
+                    replay = Replay(event["time"] - self._started, event["pod"], *parts)
+                    self.record.replays = sorted({*self.record.replays, replay})
 
     async def _watch(self) -> None:
         while True:

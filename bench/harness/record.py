@@ -18,6 +18,16 @@ class Crash(NamedTuple):
     pod: int
 
 
+class Replay(NamedTuple):
+    """A seat's way back after a crash, as Polder's event `replayed` tells it."""
+
+    ended_s: float
+    pod: int
+    fetch_s: float
+    restart_s: float
+    replay_s: float
+
+
 @dataclass
 class Record:
     digest: str = ""
@@ -25,6 +35,7 @@ class Record:
     pauses: int = 0
     crashes: list[Crash] = field(default_factory=list)
     marks: list[Mark] = field(default_factory=list)
+    replays: list[Replay] = field(default_factory=list)
     timings: list[str] = field(default_factory=list)  # lines from programs that time themselves
     kernel_rates: list[float] = field(default_factory=list)  # cells a second, for each core
     summary: dict[str, list[float]] = field(default_factory=dict)  # by name, for each machine
@@ -42,6 +53,7 @@ class Record:
         self.pauses += other["pauses"]
         self.crashes = sorted(self.crashes + [Crash(*crash) for crash in other["crashes"]])
         self.marks += [Mark(*mark) for mark in other["marks"]]
+        self.replays += [Replay(*replay) for replay in other.get("replays", [])]
         self.timings += other["timings"]
         self.kernel_rates += other["kernel_rates"]
         for activity, shares in other["summary"].items():

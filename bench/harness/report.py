@@ -4,7 +4,7 @@ import statistics
 from dataclasses import dataclass, field
 from typing import Literal
 
-from .record import Crash, Mark, Record
+from .record import Crash, Mark, Record, Replay
 from .runs import KERNELS, ROOFLINE, STEPLESS, Run
 
 # Those in capitals make the command fail.
@@ -32,6 +32,7 @@ class Result:
     crashes: list[CrashCost]
     timings: list[str]
     summary: dict[str, list[float]] = field(default_factory=dict)
+    crash_parts: list[dict[str, float]] = field(default_factory=list)
     verdict: Verdict = "FAILED"
     wall_s: float | None = None  # from the launch to the digest
     start_s: float | None = None  # from the launch until it began to step
@@ -70,6 +71,22 @@ def crash_cost(crash: Crash, marks: list[Mark]) -> CrashCost:
     return CrashCost(crash.at_s, crash.pod, until(0), until(reached))
 
 
+def crash_parts(crashes: list[Crash], replays: list[Replay]) -> list[dict[str, float]]:
+    """For each crash that was made up, where the time went until its last seat had caught up."""
+    parts = {}
+    for ended_s, pod, fetch_s, restart_s, replay_s in sorted(replays):
+        seated_s = ended_s - fetch_s - restart_s - replay_s
+        if causes := [crash for crash in crashes if crash.pod == pod and crash.at_s < seated_s]:
+            parts[max(causes)] = {
+                "detection": seated_s - max(causes).at_s,
+                "fetch": fetch_s,
+                "restart": restart_s,
+                "replay": replay_s,
+                "in all": ended_s - max(causes).at_s,
+            }
+    return list(parts.values())
+
+
 def _first_step(run: Run, marks: list[Mark]) -> Mark:
     """A moment near the start at which the number of steps done is known."""
     moving = next((mark for mark in marks if mark.step), Mark(0, 0, 0, 0))
@@ -101,6 +118,7 @@ def measure(run: Run, record: Record) -> Result:
         run, record.digest, errors, record.pauses, costs, record.timings + _spans(record)
     )
     result.summary = record.summary
+    result.crash_parts = crash_parts(record.crashes, record.replays)
     if run.contender == ROOFLINE:
         return _measure_roofline(result, record.kernel_rates)
     marks = sorted(mark for mark in record.marks if mark.pod == 0)

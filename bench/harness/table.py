@@ -62,6 +62,9 @@ def _notes(results: list[Result]) -> list[str]:
             f"a crash, s: until stepping {_spread(stepping, '.2f')}, lost {_spread(lost, '.2f')}; "
             f"{len(lost)} of {len(crashes)} were seen made up"
         )
+    if replays := [parts for result in results for parts in result.crash_parts]:
+        spreads = (f"{part} {_spread([r[part] for r in replays], '.2f')}" for part in replays[0])
+        notes.append(f"until the lost seat had caught up, s: {', '.join(spreads)}")
     shares: dict[str, list[float]] = {}
     for result in results:
         for activity, percentages in result.summary.items():

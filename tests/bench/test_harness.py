@@ -3,8 +3,8 @@
 import pytest
 
 from harness.cli import parse_hosts
-from harness.record import Crash, Mark, Record
-from harness.report import CrashCost, compare, crash_cost, measure
+from harness.record import Crash, Mark, Record, Replay
+from harness.report import CrashCost, compare, crash_cost, crash_parts, measure
 from harness.rounds import in_rounds, with_references
 from harness.runs import UsageError, parse_run
 from harness.schedule import CALM_START_S
@@ -66,6 +66,13 @@ def test_rounds_reverse_the_order_and_share_a_new_seed():
     runs = [parse_run(text) for text in [*texts, "flat,box,wet,storm,seed=7,rounds=1"]]
     order = " ".join(f"{run.contender}{run.seed}" for run in in_rounds(runs, 2, 1))
     assert order == "roofline1 polder7 nested7 flat7 roofline1 nested8 polder8 roofline1"
+
+
+def test_a_replay_belongs_to_the_last_crash_of_its_pod_before_it():
+    crashes = [Crash(2, 1), Crash(10, 1), Crash(10.25, 0), Crash(12, 1)]
+    assert crash_parts(crashes, [Replay(14, 1, 0.25, 1, 2)]) == [
+        {"detection": 0.75, "fetch": 0.25, "restart": 1, "replay": 2, "in all": 4}
+    ]
 
 
 def test_a_crash_costs_the_time_until_its_pod_is_back_where_it_was():

@@ -6,7 +6,7 @@ import pytest
 from local_cluster import wait_until
 from scripted import PYTHON_ENV, script
 
-# Each worker notes its starts. It stands at a step of its second advance while there is a file `gate`.
+# Each worker notes its starts. It stands in its second advance while there is a file `gate`.
 PROGRAM = """
     import os, sys, time
     open(f"started-{{job.rank}}-{{os.getpid()}}", "w").close()

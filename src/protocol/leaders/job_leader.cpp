@@ -239,6 +239,9 @@ void JobLeader::name_line(const Progress& own) {
     return (full ? save_point_picker_.next(kJobLevel) : save_point_picker_.ahead(kJobLevel, hurry))
         .superstep;
   };
+  // Without it, no line is brought forward.
+  const bool has_fresh_news =
+      all_pods([](const Summary::Standing& pod) { return !pod.recovering; });
   if (named <= decisions_.committed) {
     save_point_picker_.note_hit();
     overdue_ = 0;
@@ -255,13 +258,11 @@ void JobLeader::name_line(const Progress& own) {
     if (!is_line_due() && !hurry) return;
   } else if (was_missed(named)) {
     if (!full) save_point_picker_.note_miss();
-  } else if (!all_pods([](const Summary::Standing& pod) { return !pod.recovering; })) {
-    return;  // a line is brought forward only on fresh news of every pod
-  } else if (is_line_out_of_reach()) {
+  } else if (has_fresh_news && is_line_out_of_reach()) {
     save_point_picker_.note_hit();
     if (aim() >= named) return;
     ++overdue_;
-  } else if (!hurry || (hurried_ && !full) || aim() >= named) {
+  } else if (!has_fresh_news || !hurry || (hurried_ && !full) || aim() >= named) {
     return;
   }
 

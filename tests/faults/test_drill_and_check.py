@@ -181,7 +181,13 @@ def test_a_drill_tries_every_kind_of_fault(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "kind, trace", [("sick", " is sick"), ("hang", "kept the others waiting"), ("pod", "run 2")]
+    "kind, trace",
+    [
+        ("sick", " is sick"),
+        ("hang", "kept the others waiting"),
+        ("disk", "cannot write to its disk"),
+        ("pod", "run 2"),
+    ],
 )
 def test_a_drill_plays_sick_machines_and_a_lost_pod(tmp_path, kind, trace):
     drill = f"drill --shape 2x3 --faults {kind} --every 2 --save-every job=5"

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
+#include "agent/disk/folder.hpp"
 #include "cli/terminal.hpp"
 #include "protocol/timer.hpp"
 
@@ -85,7 +87,7 @@ void FaultInjector::strike(const JobStatus& job) {
 
   const Fault fault = next_fault();
   const std::string what = fault == Fault::kPod    ? crash_pod(job, view)
-                           : fault >= Fault::kSick ? sicken(fault, machine->report)
+                           : fault >= Fault::kSick ? sicken(fault, *machine)
                            : fault >= Fault::kCut  ? disturb_network(fault, view, member)
                                                    : injure(fault, *machine);
   terminal().say(fmt::format("superstep {}, pod {}: {}: {}", index(job.superstep), pod,
@@ -114,9 +116,17 @@ std::string FaultInjector::injure(Fault fault, const MachineStatus& machine) {
                      fault == Fault::kCrash ? "dies" : "falls silent for good");
 }
 
-std::string FaultInjector::sicken(Fault fault, const AgentReport& machine) {
-  sick_ = {machine.group, fault};
-  return fmt::format("the workers of {} {}", machine.member.name,
+std::string FaultInjector::sicken(Fault fault, const MachineStatus& machine) {
+  sick_ = {machine.report.group, fault};
+  const std::string& name = machine.report.member.name;
+  if (fault == Fault::kDisk) {
+    const std::filesystem::path saves = machine.directory / kSavesFolder;
+    std::error_code has_none;
+    std::filesystem::rename(saves, machine.directory / "spoilt", has_none);
+    std::ofstream(saves).close();  // no file can be made inside a file
+    return fmt::format("the disk of {} gives errors", name);
+  }
+  return fmt::format("the workers of {} {}", name,
                      fault == Fault::kSick ? "die again and again" : "hang");
 }
 
@@ -127,8 +137,10 @@ void FaultInjector::torment(const JobStatus& job) {
   if (machine == job.machines.end()) return sick_.reset();
   const AgentReport& report = machine->report;
   if (!machine->present) return;
-  for (const WorkerReport& worker : report.workers)
-    signal_worker(report, worker, sick_->second == Fault::kSick ? SIGKILL : SIGSTOP);
+  for (const WorkerReport& worker : report.workers) {
+    if (sick_->second == Fault::kSick) signal_worker(report, worker, SIGKILL);
+    if (sick_->second == Fault::kHang) signal_worker(report, worker, SIGSTOP);
+  }
   if (!report.status.exclusion) return;
   injure(Fault::kCrash, *machine);
   sick_.reset();

@@ -21,10 +21,11 @@ enum class Fault : std::uint8_t {
   kLoss,
   kSick,
   kHang,
+  kDisk,
   kPod
 };
-inline constexpr std::array kFaultNames{"pause", "kill", "crash", "freeze", "cut",
-                                        "delay", "loss", "sick",  "hang",   "pod"};
+inline constexpr std::array kFaultNames{"pause", "kill", "crash", "freeze", "cut", "delay",
+                                        "loss",  "sick", "hang",  "disk",   "pod"};
 
 class FaultInjector {
  public:
@@ -40,7 +41,7 @@ class FaultInjector {
   void strike(const JobStatus& job);
   std::string injure(Fault fault, const MachineStatus& machine);
   std::string disturb_network(Fault fault, const PodView& pod, const Member& machine);
-  std::string sicken(Fault fault, const AgentReport& machine);
+  std::string sicken(Fault fault, const MachineStatus& machine);
   void torment(const JobStatus& job);
   std::string crash_pod(const JobStatus& job, const PodView& pod);
   void relent(const JobStatus& job);

@@ -46,6 +46,8 @@ Agents were started by hand on one busy host, with four cores, a tiny state and 
 | a pod | 9 | the same | 10 to 11 s, in one |
 | pod 0, with the keepers and all `--join` hosts | 9 | no resume | 13.1 s, in one |
 | a random quarter, with an archive | 16 | no resume | 1.1, 1.9 and 2.6 s. None of the three took both copies of a save, so none halted |
+| the quarter that holds all three copies of a seat, with an archive | 12 | no resume | 10.2 s, in one |
+| over ssh: a pod; pod 0 | 9 | no resume | 12.6 s; 17.0 s, and 14.0 s once the loss of the keepers halted the job sooner |
 
 `tests/faults/play_trace.py` played the [record of real faults](fault-campaigns.md) against `wet` on 400 cells square, as 10x10 with 4 spares. Its 400 nodes were folded onto the 104 agents, so up to 30 were away at once,
 and there was about one fault a second. One in ten killed a machine's workers again and again, and the others killed its agent and left its disk. All ran on four cores, with `--dead-after 1.5 --overload 2 --replace-slow off`.
@@ -57,3 +59,11 @@ and there was about one fault a second. One in ten killed a machine's workers ag
 
 The second forecast finished before the last 11 faults. It had 404 rollbacks, and 27 times a sick machine's seat moved. These goodputs flatter: on shared cores a lost machine takes no processor away,
 killed agents refuse connections and so are noticed at once, and other work disturbed the calm run.
+
+## Not built
+
+**Going on in place under a launcher.** Over ssh and Slurm the launcher starts the agents again. We read what it would take to keep them: the merging of reports, the order of held lines and the books of `--collect`
+all rest on one run for each launch. Giving that up risks wrong files, and would save 1 to 3 s on nine hosts. On 520 hosts a launch takes 9 s.
+
+**Spreading a lost machine's ranks.** A program of arrays goes at the pace of a machine with two seats. Several seats for each machine would cost every calm job that many tables and frames. Halting to
+[regroup](another-number-of-machines.md) would roll back every pod for one crash. Neither helps with one rank on each machine, which is the brief's fleet.

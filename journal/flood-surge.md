@@ -54,4 +54,4 @@ but for one pit that had kept what spilled into it.
 ## What is left
 
 - The edge knows no current outside, so a steady flow across it stands q / c too high, and oblique waves are partly reflected. A condition of second order needs a state along the edge.
-- Grids of wind cannot be updated during a run, as those of rain can.
+- The two parts of a live wind are two feeds. If the file changes between the looks at them, they differ for one period.

@@ -183,3 +183,10 @@ def test_a_mark_for_missing_wind_is_told_from_a_breeze(folder):
     assert rise(folder, wind).any()
     (folder.path / "mast.csv").write_text("0,1\n900,1\n1800,99\n3600,1\n")
     assert "mast.csv:3: 99 looks like a mark" in folder.refusal(wind, **SETTINGS)
+
+
+def test_live_grids_must_cover_the_run_at_first(folder):
+    write(folder, u=(15, {"units": "m/s"}), v=(20, {"units": "m/s"}))
+    wind = grids("wind", ", live = true", east="u", north="v")
+    assert_alike(folder, wind, WIND)
+    assert "its grids run from" in folder.refusal(wind, **SETTINGS | {"duration": 4000})

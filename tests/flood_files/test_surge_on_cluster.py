@@ -11,10 +11,10 @@ import xarray
 
 from flood_files.test_on_cluster import results
 from flood_scenarios import NORTH, UTM, WEST, read_table, write_raster
-from local_cluster import program, run
+from local_cluster import program, run, wait_until
 
 CELL, HALF, END = 20, 500, 1000
-CLUSTER = "--shape 2x3 --local 6 --spares 1 --save-every job=10"
+CLUSTER = "--shape 2x3 --local 6 --spares 1"
 
 
 def at(row, column):
@@ -65,7 +65,7 @@ def scenario(folder, name, duration=END, more=""):
         weir = [{{points = {[at(15, 5), at(28, 3)]}, crest = "gate.csv"}}]
         culvert = [{{from = {at(44, 44)}, to = {at(3, 28)}, diameter = 1.5}},
                    {{from = {at(22, 50)}, to = {at(26, 56)}, width = 2, height = 1, flap = true}}]
-        breach = [{{box = {at(10, 30) + at(36, 41)}, level = 0.5, duration = 450, bottom = 0.9}},
+        breach = [{{box = {at(10, 30) + at(36, 41)}, level = 0.05, duration = 450, bottom = 0.9}},
                   {{box = {at(14, 51) + at(34, 55)}, start = 450, duration = 200, bottom = -0.5}}]
         [[wind]]
         east = {{file = "air.nc", variable = "u"}}
@@ -96,23 +96,41 @@ def folder(tmp_path):
     return tmp_path
 
 
-def test_it_comes_through_crashes_and_a_resume(folder, start_job):
-    file = scenario(folder, "whole")
-    job = start_job(CLUSTER, *forecast(file), directory=folder / "job")
-    for pod in (0, 1):
-        status = job.wait_for(
-            lambda now: now["pods"]
-            and all(one["saved"] and one["protected"] for one in now["pods"])
-        )
-        with job.held():
-            job.signal_machine(next(m for m in status["machines"] if m["pod"] == pod))
-        job.wait_for(lambda now: now["pods"][pod]["rollbacks"], "a rollback")
+def start_slowly(start_job, file):
+    """It waits for the disks in each of 300 supersteps, so it cannot end while its status lags."""
+    return start_job(f"{CLUSTER} --save-every job=1", *forecast(file))
+
+
+def crash(job, pod):
+    job.wait_for(
+        lambda now: now["pods"] and all(one["saved"] and one["protected"] for one in now["pods"])
+    )
+    with job.held():
+        job.crash_in_pod(pod)
+    job.wait_for(lambda now: now["pods"][pod]["rollbacks"], "a rollback")
+
+
+def stop_and_finish(start_job, job, file):
     job.launcher.send_signal(signal.SIGTERM)
     assert job.finish().status == 75
-    job = start_job(CLUSTER, *forecast(file), directory=folder / "job")
+    job = start_job(CLUSTER, *forecast(file), directory=job.directory)
     result = job.finish()
-    assert_as_serial(result, file)
     assert job.status()["resumed_from"]
+    return result
+
+
+def test_it_comes_through_crashes_and_a_resume(folder, start_job):
+    file = scenario(folder, "whole")
+    job = start_slowly(start_job, file)
+    table = forecast(file)[-1] / "structures.csv"
+    wait_until(
+        lambda: table.exists() and any(row["opened"] for row in read_table(table)),
+        "the first breach",
+    )
+    crash(job, 0)
+    crash(job, 1)
+    result = stop_and_finish(start_job, job, file)
+    assert_as_serial(result, file)
 
     # With one step for all, the trench would need 4,200.
     assert int(re.findall(r"steps (\d+)", result.stdout)[0]) < 1200
@@ -123,12 +141,9 @@ def test_it_comes_through_crashes_and_a_resume(folder, start_job):
 
 
 def test_a_hot_start_goes_on_as_one_long_run(folder, start_job):
-    step = "time_step = 0.2"
-    text = {"start = 450": "start = 140", "level = 0.5": "level = 0.05"}
-
     def early(name, duration, more=""):
-        file = scenario(folder, name, duration, f"{step}\n{more}")
-        file.write_text(re.sub("|".join(text), lambda found: text[found[0]], file.read_text()))
+        file = scenario(folder, name, duration, f"time_step = 0.2\n{more}")
+        file.write_text(file.read_text().replace("start = 450", "start = 140"))
         return file
 
     first = early("first", 150)
@@ -153,3 +168,27 @@ def test_a_hot_start_with_local_steps_may_lose_a_structure(folder, start_job):
         read_table(folder / f"{name}.polder-flood/structures.csv") for name in ("first", "second")
     )
     assert before[-3:] == after[3:6] and float(after[3]["volume"]) > 0 and after[4]["opened"]
+
+
+def test_newer_weather_is_taken_through_a_crash_and_can_be_repeated(folder, start_job):
+    file = scenario(folder, "live")
+    file.write_text(file.read_text().replace('"air.nc"', '"air.nc", live = true'))
+    first, out = xarray.load_dataset(folder / "air.nc", decode_times=False), forecast(file)[-1]
+    unchanged = run(*forecast(file)[:-1], folder / "unchanged").digest
+    job = start_slowly(start_job, file)
+
+    def offer(weather, answer):
+        with job.held():
+            weather.to_netcdf(folder / "new.nc", engine="scipy")
+            (folder / "new.nc").rename(folder / "air.nc")
+        wait_until(lambda: answer in job.stderr or job.launcher.poll() is not None, answer)
+        assert answer in job.stderr
+
+    wait_until((out / "balance.csv").exists, "the first row")
+    offer(first.where(first.time < 1000), "has no pressure")
+    offer(first.isel(time=[0, 1]).assign_coords(time=first.time[4:6]), "took the new air.nc")
+    crash(job, 0)
+    digest = stop_and_finish(start_job, job, file).digest
+    assert digest != unchanged
+    repeat = *forecast(file, "polder-flood-serial"), "--repeat", out / "forcing_used.csv"
+    assert run(*repeat).digest == digest

@@ -113,7 +113,12 @@ void Air::cover(const Window& cells) {
   grids_.clear();
   std::vector<GlobePlace> places;
   for_each_cell(nodes_, [&](Index row, Index column) {
-    places.push_back(plan_.globe(row * spacing_, column * spacing_));
+    GlobePlace& place = places.emplace_back(plan_.globe(row * spacing_, column * spacing_));
+    for_each_value(plan_, [&](const AirValue& value) {
+      if (!value.grids || !value.grids->axes) return;
+      const GlobePlace own = value.grids->axes(row * spacing_, column * spacing_);
+      place = {place.sine_of_latitude, own.north_x, own.north_y};
+    });
   });
   globe_ = std::make_shared<const std::vector<GlobePlace>>(std::move(places));
 }

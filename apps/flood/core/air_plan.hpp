@@ -12,6 +12,12 @@ namespace flood {
 
 inline constexpr double kStandardPressure = 1013.25;  // hPa
 
+struct GlobePlace {
+  float sine_of_latitude = 0;
+  float north_x = 0;  // the way to the true north on the map, with a length of 1
+  float north_y = 1;
+};
+
 // A quantity on a grid of its own at several times, which is read only where and when it is needed.
 struct AirGrids {
   std::vector<double> times;  // at least two. They rise, and cover the run
@@ -20,6 +26,9 @@ struct AirGrids {
   // Row by row, at the cells whose row and column are `spacing` times those of `nodes`. These may
   // lie up to `spacing` beyond the grid. Throws InputError.
   std::function<std::vector<float>(std::size_t time, const Window& nodes, Index spacing)> read;
+
+  // Set if it is a wind along its own x or y. Its north is then the way of that y.
+  std::function<GlobePlace(Index row, Index column)> axes;
 };
 
 struct AirValue {
@@ -34,12 +43,6 @@ struct Wind {
   std::array<AirValue, 2> parts;
   bool is_polar = true;
   std::optional<float> drag;  // if set, replaces Garratt's law
-};
-
-struct GlobePlace {
-  float sine_of_latitude = 0;
-  float north_x = 0;  // the way to the true north on the map, with a length of 1
-  float north_y = 1;
 };
 
 struct AirPlan {

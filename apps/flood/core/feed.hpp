@@ -9,6 +9,7 @@
 
 namespace flood {
 
+struct AirGrids;
 struct RainGrid;
 
 // Something that a scenario takes from a file, and of which a run may take a newer version.
@@ -29,6 +30,9 @@ struct Feed {
   // Only for grids of rain, whose one value numbers a version. What those give when each is laid
   // over the ones before. Throws InputError.
   std::function<std::vector<RainGrid>(std::span<const double> versions, double duration)> grids;
+  std::function<AirGrids(std::span<const double> versions, double duration)> air_grids;  // likewise
+
+  bool has_versions() const { return grids || air_grids; }
 
   Series for_model(Series series) const {
     for (double& value : series.values) value = value / per_unit - datum;

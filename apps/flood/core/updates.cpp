@@ -89,16 +89,33 @@ Series Updates::offer_of(std::size_t feed, double now) const {
   return series;
 }
 
-// Once `more` rows have been taken.
-std::vector<RainGrid> Updates::live_grids(std::span<const FeedRow> more, double duration) const {
+// By feed. This and the next two are as it will be once `more` rows have been taken.
+std::map<std::size_t, std::vector<double>> Updates::versions_with(
+    std::span<const FeedRow> more) const {
   std::map<std::size_t, std::vector<double>> versions;
   for (const std::span<const FeedRow> rows : {std::span(taken_), more}) {
     for (const FeedRow& row : rows) {
-      if (problem_.feeds[row.feed].grids) versions[row.feed].push_back(row.value);
+      if (problem_.feeds[row.feed].has_versions()) versions[row.feed].push_back(row.value);
     }
   }
+  return versions;
+}
+
+AirPlan Updates::live_air(std::span<const FeedRow> more, double duration) const {
+  const auto versions = versions_with(more);
+  AirPlan air = problem_.air;
+  for_each_value(air, [&](AirValue& value) {
+    const std::optional<std::size_t> feed = value.series.feed;
+    if (feed && versions.contains(*feed))
+      value.grids = problem_.feeds[*feed].air_grids(versions.at(*feed), duration);
+  });
+  return air;
+}
+
+std::vector<RainGrid> Updates::live_grids(std::span<const FeedRow> more, double duration) const {
   std::vector<RainGrid> grids;
-  for (const auto& [feed, numbers] : versions) {
+  for (const auto& [feed, numbers] : versions_with(more)) {
+    if (!problem_.feeds[feed].grids) continue;
     std::ranges::move(problem_.feeds[feed].grids(numbers, duration), std::back_inserter(grids));
   }
   return grids;
@@ -130,6 +147,9 @@ Updates::News Updates::look(double now) {
         if (feed == kDurationFeed) {
           check_duration(offer.values[0], now, series);
           live_grids(news.rows, offer.values[0]);
+          live_air(news.rows, offer.values[0]);
+        } else if (problem_.feeds[feed].air_grids) {
+          live_air(std::array{FeedRow{now, feed, 0, offer.values[0]}}, problem_.duration);
         }
         for (std::size_t row = *first; row < offer.times.size(); ++row) {
           news.rows.push_back({now, feed, offer.times[row], offer.values[row]});
@@ -188,6 +208,7 @@ bool Updates::catch_up(std::span<const FeedRow> rows) {
     taken_.push_back(row);
   }
   problem_.duration = in_force_[kDurationFeed].values[0];
+  problem_.air = live_air({}, problem_.duration);
   problem_.rain_grids = fixed_grids_;
   std::ranges::move(live_grids({}, problem_.duration), std::back_inserter(problem_.rain_grids));
   for (Series* series : series_of(problem_)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/problem.hpp"
 
 namespace flood {
@@ -35,6 +37,8 @@ class Updates {
 
  private:
   Series offer_of(std::size_t feed, double now) const;
+  std::map<std::size_t, std::vector<double>> versions_with(std::span<const FeedRow> more) const;
+  AirPlan live_air(std::span<const FeedRow> more, double duration) const;
   std::vector<RainGrid> live_grids(std::span<const FeedRow> more, double duration) const;
   void check_duration(double duration, double now, std::span<const Series> series) const;
 

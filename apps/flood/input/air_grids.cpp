@@ -1,6 +1,7 @@
 #include "input/air_grids.hpp"
 
 #include "core/degrees.hpp"
+#include "input/globe.hpp"
 #include "input/grid_stack.hpp"
 #include "input/pixel_finder.hpp"
 #include "input/refuse.hpp"
@@ -70,15 +71,7 @@ class AirCube {
 
   const GridStack& stack() const { return stack_; }
 
-  void require_cover(const Window& grid, double from, double until) const {
-    const std::vector<double>& times = stack_.axis().times;
-    if (times.front() > from || times.back() < until) {
-      refuse(file_.raster.path,
-             "its grids run from {} to {}, and the forecast from {} to {}. Add grids, or change "
-             "start or duration.",
-             stack_.time_text(0), stack_.time_text(std::ssize(times) - 1),
-             moment_text(from, file_.start), moment_text(until, file_.start));
-    }
+  void require_cover(const Window& grid) const {
     for (const Edge edge : kEdges) {
       for_each_cell(cells_on(edge, grid), [&](Index row, Index column) {
         const Pixel pixel = finder_(row, column);
@@ -163,18 +156,35 @@ class AirCube {
 
 }  // namespace
 
-OpenAirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Terrain& terrain,
-                            double from, double until, Fingerprint& fingerprint) {
+AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Terrain& terrain,
+                        Fingerprint& fingerprint) {
   const auto cube = std::make_shared<const AirCube>(file, quantity, terrain);
-  cube->require_cover(terrain.grid(), from, until);
+  cube->require_cover(terrain.grid());
   cube->add_to(fingerprint);
   const auto read = [cube](std::size_t time, const Window& nodes, Index spacing) {
     return cube->read(static_cast<Index>(time), nodes, spacing);
   };
   const GridStack& stack = cube->stack();
-  OpenAirGrids open{{stack.axis().times, cube->pixel_size(terrain.grid()), read}};
-  if (follows_own_axes(stack.array())) open.own_axes = crs_of(stack.first());
-  return open;
+  AirGrids grids{stack.axis().times, cube->pixel_size(terrain.grid()), read};
+  if ((&quantity == &kEastWind || &quantity == &kNorthWind) && follows_own_axes(stack.array())) {
+    // Axes with no coordinate system are the terrain's.
+    Globe globe(terrain);
+    if (const OGRSpatialReference axes = crs_of(stack.first());
+        globe.is_placed() && !axes.IsEmpty())
+      globe.find_north(axes, file.raster.path);
+    globe.add_to(fingerprint);
+    grids.axes = globe;
+  }
+  return grids;
+}
+
+void require_times(const AirFile& file, const AirGrids& grids, double from, double until) {
+  if (grids.times.front() <= from && grids.times.back() >= until) return;
+  refuse(file.raster.path,
+         "its grids run from {} to {}, and the forecast from {} to {}. Add grids, or change start "
+         "or duration.",
+         moment_text(grids.times.front(), file.start), moment_text(grids.times.back(), file.start),
+         moment_text(from, file.start), moment_text(until, file.start));
 }
 
 }  // namespace flood

@@ -12,17 +12,14 @@ struct AirFile {
   std::optional<Instant> start;
   std::string unit;
   Adjustment adjustment;
+  bool is_live = false;
 };
 
-struct OpenAirGrids {
-  AirGrids grids;
-  // If the file says that it holds a wind along its own x or y, its coordinate system, if any.
-  std::optional<OGRSpatialReference> own_axes;
-};
+// The file stays open, and its values are checked as they are read. Both throw InputError.
+AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Terrain& terrain,
+                        Fingerprint& fingerprint);
 
-// They must cover the run from `from` to `until`. The file stays open, and its values are checked
-// as they are read. Both throw InputError.
-OpenAirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Terrain& terrain,
-                            double from, double until, Fingerprint& fingerprint);
+// Throws InputError unless they cover that time.
+void require_times(const AirFile& file, const AirGrids& grids, double from, double until);
 
 }  // namespace flood

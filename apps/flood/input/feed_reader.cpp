@@ -189,7 +189,7 @@ std::size_t FeedReader::add(Feed feed) {
     feed.read = [versions](double now, double) { return (--versions.upper_bound(now))->second; };
     feed.is_live = false;
   }
-  feed.is_editable = record_.empty() && !feed.is_live && !feed.grids;
+  feed.is_editable = record_.empty() && !feed.is_live && !feed.has_versions();
   problem_.feeds.push_back(std::move(feed));
   return number;
 }

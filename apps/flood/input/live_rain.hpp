@@ -5,9 +5,7 @@
 
 namespace flood {
 
-// Grids of rain that another program may replace while the run goes on. They are too large to send
-// to all machines. So each version is copied into a folder beside the file, and the feed's one
-// value is the copy's number.
+// Grids of rain in a LiveFile.
 Feed live_rain(const RainFile& file, const Terrain& terrain, const Window& cells,
                double start_time);
 

@@ -146,8 +146,11 @@ RainFile rain_file(const Section& section, const Section& scenario) {
 
 AirFile air_file(const Section& section, std::string_view key) {
   if (!section.has_table(key)) return {raster_file(section, key, Raster::Holds::kNumbers)};
-  const Section stated = section.table(key, {"file", "variable", "crs", "unit", "member"});
-  return {.raster = stated_raster(stated, key), .unit = text_or(stated, "unit")};
+  const Section stated = section.table(key, {"file", "variable", "crs", "unit", "member", "live"});
+  const bool is_live = stated.flag("live", false);
+  return {.raster = stated_raster(stated, key, is_live),
+          .unit = text_or(stated, "unit"),
+          .is_live = is_live};
 }
 
 RasterFile line_file(const Section& section) {

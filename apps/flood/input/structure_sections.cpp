@@ -92,7 +92,7 @@ class Route {
 
 double seconds_into_run(const Section& section, std::string_view key, const Section& top,
                         std::optional<Instant> start) {
-  if (section.has_number(key)) return section.number(key);
+  if (section.has_number(key) || !looks_like_date(section.date(key))) return section.number(key);
   const Instant moment = date_at(section, key, top);
   if (!start) refuse_dates_without_start(section.place(key));
   return std::chrono::duration<double>(moment - *start).count();

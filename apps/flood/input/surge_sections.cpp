@@ -1,6 +1,7 @@
 #include "input/surge_sections.hpp"
 
 #include "core/air.hpp"
+#include "input/live_air.hpp"
 #include "input/named_files.hpp"
 #include "input/refuse.hpp"
 
@@ -64,10 +65,7 @@ void SurgeSections::read_wind(const Section& section) {
   wind.parts = {
       value(section, wind.is_polar ? kWindSpeed : kEastWind, adjustment),
       wind.is_polar ? value(section, kWindDirection, {}) : value(section, kNorthWind, adjustment)};
-  if (wind.is_polar) own_axes_.reset();
-  // Axes with no coordinate system are the terrain's.
-  if (globe_.is_placed() && !(own_axes_ && own_axes_->IsEmpty()))
-    globe_.find_north(own_axes_.value_or(OGRSpatialReference()), section.place());
+  if (globe_.is_placed()) globe_.find_north(OGRSpatialReference(), section.place());
   plan_.wind = std::move(wind);
 }
 
@@ -80,7 +78,7 @@ void SurgeSections::read_pressure(const Section& section) {
   adjustment.offset += (1 - adjustment.factor) * kStandardPressure;
   plan_.pressure = value(section, kPressure, adjustment);
   const auto follows = [](const Section& level) { return level.has("reference_pressure"); };
-  if (!plan_.pressure->grids && std::ranges::none_of(top_.sections("level"), follows)) {
+  if (!names_grids(section, "pressure") && std::ranges::none_of(top_.sections("level"), follows)) {
     refuse(section.place("pressure"),
            "a pressure that is the same everywhere moves no water by itself. Give grids, or add "
            "reference_pressure = {} to the [[level]] of a sea that is to follow it.",
@@ -95,10 +93,14 @@ AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
   file.start = scenario_.start;
   file.adjustment = adjustment;
   const Problem& problem = scenario_.problem;
-  OpenAirGrids open =
-      open_air_grids(file, quantity, terrain_, problem.start_time, problem.duration, fingerprint_);
-  if (open.own_axes && &quantity != &kPressure) own_axes_ = open.own_axes;
-  return {.grids = std::move(open.grids)};
+  AirValue value;
+  if (file.is_live) {
+    value.series.feed = feeds_.add(live_air(file, quantity, terrain_, problem.start_time));
+  } else {
+    value.grids = open_air_grids(file, quantity, terrain_, fingerprint_);
+    require_times(file, *value.grids, problem.start_time, problem.duration);
+  }
+  return value;
 }
 
 void SurgeSections::finish() {

@@ -29,7 +29,6 @@ class SurgeSections {
   Scenario& scenario_;
   AirPlan& plan_ = scenario_.problem.air;
   Globe globe_;
-  std::optional<OGRSpatialReference> own_axes_;  // of the wind's grids
 };
 
 // Sets what a level's `open` and `reference_pressure` say.

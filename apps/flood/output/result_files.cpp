@@ -234,7 +234,7 @@ class DraftFiles final : public Draft, Contents {
     fs::remove_all(folder / kAsideFolder, still_written);
     fs::remove(folder / kAsideMark, still_written);
     // The job may yet halt with no save, and then needs the record of its updates.
-    const auto is_live = [](const Feed& feed) { return feed.is_live || feed.grids; };
+    const auto is_live = [](const Feed& feed) { return feed.is_live || feed.has_versions(); };
     const std::optional<std::uint64_t> mark = mark_in(folder);
     if (!mark || !job_ || !is_mark_of_job(*mark, *job_) ||
         std::ranges::none_of(scenario_.problem.feeds, is_live))

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "core/series.hpp"
+#include "input/fingerprint.hpp"
+#include "input/raster_file.hpp"
+
+namespace flood {
+
+// Grids that another program may replace while the run goes on. They are too large to send to all
+// machines. So each version is copied into a folder beside the file, and a feed's one value is the
+// copy's number. The calls throw InputError.
+class LiveFile {
+ public:
+  // Each file's size, and when it last changed, which a copy cannot set back.
+  using Stamp = std::map<std::filesystem::path, std::array<std::int64_t, 3>>;
+
+  explicit LiveFile(RasterFile file);
+
+  // What the feed says now. `check` is asked once for each version and duration.
+  Series read(double duration, const std::function<void(double version)>& check);
+
+  RasterFile copy_of(double version) const;
+  std::filesystem::path folder() const { return std::filesystem::path(path_).concat(".versions"); }
+
+  // All machines must place and time a copy's pixels alike.
+  static void agree_on(const RasterFile& copy, const Fingerprint& reading);
+
+ private:
+  std::filesystem::path path_of(double version) const;
+  double copy(const Stamp& stamp) const;
+
+  RasterFile file_;
+  std::filesystem::path path_;
+
+  // Of the last look.
+  Stamp seen_;
+  Stamp stamp_;  // of the newest version
+  double newest_ = -1;
+  std::pair<double, double> checked_;
+  std::optional<std::string> refusal_;
+};
+
+}  // namespace flood

@@ -9,7 +9,7 @@
 #include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/resumption.hpp"
-#include "protocol/membership/roster.hpp"
+#include "protocol/membership/offices.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {
@@ -17,8 +17,6 @@ namespace {
 
 // How long to wait for machines that would make a better plan, once there are enough for one.
 constexpr Duration kStragglers = 3s;
-
-constexpr std::size_t kMostElders = 15;
 
 // A seat takes the memory of its workers, of its save, and of the copy of another's.
 constexpr std::uint64_t kStatesInASeat = 3;
@@ -205,8 +203,9 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
 
 // No record of a protected job lacks voters, so no disk can lend the job's id to another start.
 void name_voters(const Settings& settings, Plan& plan) {
-  if (!settings.protect || !plan.voters.present.empty()) return;
   const Roster roster(Seating(settings.shape, settings.machines), plan.views);
+  plan.elders = due_elders(roster, plan.views.size());
+  if (!settings.protect || !plan.voters.present.empty()) return;
   plan.voters = first_voters(roster, plan.run, plan.views.size());
 }
 
@@ -220,13 +219,6 @@ void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
       if (casts_it(disk.archived.record)) plan.archived_voters.insert(voter);
     }
   }
-}
-
-std::vector<std::string> choose_elders(const std::vector<Volunteer>& volunteers) {
-  std::vector<std::string> elders(std::min(volunteers.size(), kMostElders));
-  for (std::size_t at = 0; at < elders.size(); ++at)
-    elders[at] = volunteers[at * volunteers.size() / elders.size()].member.address;
-  return elders;
 }
 
 // Agents that a halt has sent here come together. A user may start one after another.
@@ -308,7 +300,6 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
 
   seat_the_well(settings, volunteers, fewest, plan);
   if (auto overfull = refuse_overfull(settings, plan, volunteers)) return *overfull;
-  plan.elders = choose_elders(volunteers);
   name_voters(settings, plan);
   locate_voters(volunteers, plan);
   for (const PodView& view : plan.views) {

@@ -86,13 +86,14 @@ TEST_F(Store, EachRaceHasOneWinner) {
 TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   start({0, 1, 2});
   choose({0, 1, 2});
-  const Gateway gateway(locate().store);
+  KeyValueApi member(http(), address(0), locate().store);
   const auto send = [&](const Transaction& transaction, std::uint64_t sequence) {
     const std::vector<store::Call> calls{
         {{}, store::Write{{MachineId{1}, 0, sequence}, transaction}}};
-    const auto replies =
-        gateway.replies(calls, ask_etcd(0, "/v3/kv/txn", gateway.batch(calls)).value());
-    return replies.empty() ? std::nullopt : std::optional(replies.front().applied);
+    std::optional<std::vector<store::Reply>> replies;
+    const auto request = member.batch(calls, [&](auto answer) { replies = answer.value(); });
+    await("etcd", [&] { return replies.has_value(); });
+    return replies->empty() ? std::nullopt : std::optional(replies->front().applied);
   };
   const Transaction create{.expect = {{"key", 0}}, .put = {{"key", "x"}}};
   EXPECT_EQ(send(create, 1), true);

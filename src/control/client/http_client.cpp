@@ -230,6 +230,8 @@ HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity)
   curl_multi_setopt(multi_.get(), CURLMOPT_TIMERFUNCTION, on_timer);
   curl_multi_setopt(multi_.get(), CURLMOPT_TIMERDATA, this);
   curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
+  // One connection for each request, so that a stalled one holds up no other.
+  curl_multi_setopt(multi_.get(), CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
   await_sockets();
 }
 
@@ -263,8 +265,6 @@ void HttpClient::admit() {
   }
 }
 
-bool HttpClient::is_shaking_hands(const Request& request) { return request->is_shaking_hands(); }
-
 HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Done done) {
   Server& server = servers_[server_of(url)];
   const auto transfer = std::make_shared<Transfer>(*this, server, std::move(done));
@@ -272,7 +272,6 @@ HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Do
   admit_soon();
   transfer->set(CURLOPT_URL, url.c_str());
   if (timeout > 0s) transfer->start_timeout(timeout + lag(url));
-  // One connection for each request, so that a stalled one holds up no other.
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   // One that is idle since the start is needed in a crash, when all machines call at once.
   transfer->set(CURLOPT_MAXAGE_CONN, long{kLongestIdleness / 1s});
@@ -297,9 +296,20 @@ HttpClient::Request HttpClient::post(const std::string& url, const std::string& 
   return transfer;
 }
 
-HttpClient::Request HttpClient::stream(const std::string& url, const std::string& body,
-                                       const char* header, Received received, Done done) {
-  Request transfer = post(url, body, Duration::zero(), std::move(done));
+HttpClient::Request HttpClient::call_grpc(const std::string& url, const std::string& body,
+                                          Duration timeout, Done done) {
+  Request transfer = post(url, body, timeout, std::move(done));
+  transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2_0});
+  // It differs from other requests in this, or libcurl would reuse their connections.
+  transfer->set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+  transfer->add_header("Content-Type: application/grpc");
+  transfer->add_header("TE: trailers");
+  return transfer;
+}
+
+HttpClient::Request HttpClient::stream_grpc(const std::string& url, const std::string& body,
+                                            const char* header, Received received, Done done) {
+  Request transfer = call_grpc(url, body, Duration::zero(), std::move(done));
   transfer->add_header(header);
   transfer->stream_to(std::move(received));
   return transfer;

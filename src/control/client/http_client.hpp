@@ -1,4 +1,4 @@
-// HTTP/1.1 over mutual TLS, through libcurl on an Asio loop.
+// HTTP/1.1 and gRPC over mutual TLS, through libcurl on an Asio loop.
 #pragma once
 
 #include <curl/curl.h>
@@ -48,12 +48,12 @@ class HttpClient {
   [[nodiscard]] Request post(const std::string& url, const std::string& body, Duration timeout,
                              Done done);
 
-  // Passes on the reply as it comes, with no time limit. To drop it is to close its connection.
-  [[nodiscard]] Request stream(const std::string& url, const std::string& body, const char* header,
-                               Received received, Done done);
+  [[nodiscard]] Request call_grpc(const std::string& url, const std::string& body, Duration timeout,
+                                  Done done);
 
-  // Whether it still waits for its connection, which another would get no sooner.
-  static bool is_shaking_hands(const Request& request);
+  // Passes on the reply as it comes, with no time limit. To drop it is to close its connection.
+  [[nodiscard]] Request stream_grpc(const std::string& url, const std::string& body,
+                                    const char* header, Received received, Done done);
 
   // How long to allow for that server's load, by its last answer if that was just now.
   Duration lag(const std::string& url) const;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "control/ports.hpp"
-
 namespace polder::control {
 namespace {
 
@@ -33,9 +31,7 @@ std::map<std::string, bool> keys_of(const store::Call& call) {
 
 MemberClient::MemberClient(HttpClient& http, const std::string& address, StoreId store,
                            Replied replied)
-    : http_(http),
-      url_(url_of(address, Service::kEtcdClients) + "/v3/kv/txn"),
-      gateway_(store),
+    : member_(http, address, store),
       replied_(std::move(replied)),
       writes_(http.loop()),
       listings_(http.loop()) {}
@@ -84,15 +80,15 @@ void MemberClient::send(Queue& queue) {
 
   const int factor = 1 << std::min(queue.under_way.size(), kMostDoublings);
   const auto batch = queue.under_way.insert(queue.under_way.end(), {take_batch(queue)});
-  const std::string body = gateway_.batch(batch->calls).dump();
-  batch->overdue = now() + factor * kPatience + kPatiencePerByte * body.size();
-  batch->request = http_.post(url_, body, {}, [this, &queue, batch](const HttpReply& http_reply) {
-    const std::optional<Json> reply = parse_reply(http_reply);
-    auto replies = reply ? gateway_.replies(batch->calls, *reply) : std::vector<store::Reply>();
+  batch->overdue = now() + factor * kPatience;
+  for (const store::Call& call : batch->calls) batch->overdue += kPatiencePerByte * size_of(call);
+  batch->request = member_.batch(batch->calls, [this, &queue, batch](auto replies) {
     // Earlier requests that it has overtaken were lost.
-    queue.under_way.erase(reply ? queue.under_way.begin() : batch, std::next(batch));
-    for (const store::Reply& one : replies) queue.waiting.erase(one.id);
-    replied_(std::move(replies));
+    queue.under_way.erase(replies ? queue.under_way.begin() : batch, std::next(batch));
+    if (replies) {
+      for (const store::Reply& one : *replies) queue.waiting.erase(one.id);
+      replied_(std::move(*replies));
+    }
     send(queue);
   });
 }

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "control/client/gateway.hpp"
+#include "control/client/key_value_api.hpp"
 
 namespace polder::control {
 
@@ -36,9 +36,7 @@ class MemberClient {
   static std::vector<store::Call> take_batch(Queue& queue);
   void send(Queue& queue);
 
-  HttpClient& http_;
-  std::string url_;
-  Gateway gateway_;
+  KeyValueApi member_;
   Replied replied_;
   Queue writes_;
   Queue listings_;

@@ -1,7 +1,7 @@
 // Reports every change under kWatchedPrefix that this machine's member of the store has applied.
 #pragma once
 
-#include "control/client/gateway.hpp"
+#include "control/client/key_value_api.hpp"
 
 namespace polder::control {
 
@@ -25,17 +25,13 @@ class MemberWatch {
 
  private:
   void catch_up();
-  void receive(std::string_view data);
-  bool take_message(std::string line);
+  void report(std::vector<store::Change> changes);
   void fail();
 
-  HttpClient& http_;
-  std::string url_;
+  KeyValueApi member_;
   StoreId store_;
-  Gateway gateway_{store_};
   Handlers handlers_;
   HttpClient::Request request_;
-  std::string unread_;
   Revision heard_{};
   unsigned failures_ = 0;  // in a row
   Timer timer_;            // the limit on silence, or the pause before the next try

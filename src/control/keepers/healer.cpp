@@ -41,7 +41,7 @@ Healer::Healer(HttpClient& http, Greeter& greeter, const Keeper& keeper, std::st
       keeper_(keeper),
       address_(std::move(address)),
       store_(store),
-      gateway_(store),
+      keys_(http, address_, store),
       next_pass_(http.loop()) {
   rest(kIdlePause);
 }
@@ -86,8 +86,9 @@ bool Healer::is_wanted(const std::string& address) const {
 // older than the keeper list, and the keeper list's version then keeps a stale list from being
 // published.
 void Healer::read_state() {
-  call("/v3/kv/range", gateway_.get(kKeeperListKey), [this](const Json& reply) {
-    const auto found = gateway_.listed(reply);
+  requests_.push_back(keys_.get(kKeeperListKey, kCallLimit, [this](const auto& listed) {
+    if (!listed) return rest(kBusyPause);
+    const std::vector<store::Change>& found = listed->changes;
     keeper_list_ = found.empty() ? KeeperList{} : read_keeper_list(found.front().entry);
     call(kListPath, Json::object(), [this](const Json& list) {
       membership_.members = read_members(list);
@@ -95,7 +96,7 @@ void Healer::read_state() {
         return publish(std::move(keeper_list));
       probe();
     });
-  });
+  }));
 }
 
 KeeperList Healer::true_keeper_list() const {
@@ -115,7 +116,9 @@ void Healer::publish(KeeperList keeper_list) {
   ++keeper_list.version;
   const Transaction transaction{.expect = {{kKeeperListKey, keeper_list_.version}},
                                 .put = {{kKeeperListKey, encode(keeper_list).header}}};
-  call("/v3/kv/txn", gateway_.transaction(transaction), [this](const Json&) { rest(0s); });
+  requests_.push_back(keys_.transact(transaction, kCallLimit, [this](std::optional<bool> answer) {
+    rest(answer ? 0s : kBusyPause);
+  }));
 }
 
 void Healer::probe() {

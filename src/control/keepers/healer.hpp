@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/client/gateway.hpp"
+#include "control/client/key_value_api.hpp"
 #include "control/discovery/greeter.hpp"
 #include "control/keepers/healing.hpp"
 #include "control/keepers/keeper.hpp"
@@ -43,7 +44,7 @@ class Healer {
   const Keeper& keeper_;
   std::string address_;
   StoreId store_;
-  Gateway gateway_;
+  KeyValueApi keys_;
   std::vector<Member> wanted_;
   std::map<EtcdMemberId, Time> silent_since_;
   unsigned failed_learners_ = 0;

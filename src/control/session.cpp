@@ -148,7 +148,8 @@ std::optional<Proposal> Session::join(const Location& location) {
   own_.location = tried_.store == location.store ? tried_ : location;
   own_.phase = Phase::kRunning;
   obey_keeper_list();
-  healer_.emplace(http_, greeter_, keeper_, own_.address, own_.location->store);
+  healer_.emplace(http_, greeter_, keeper_, own_.address, own_.location->store,
+                  [this] { return is_healed() && !own_.location->keeper_list.invitation; });
   healer_->choose(wanted_);
   guard_.emplace(http_, keeper_, own_.address, own_.location->keeper_list);
   call_on_join_hosts();

@@ -1,4 +1,4 @@
-// Stands in for a busy keeper. It takes requests whose bodies end in a brace, and counts them.
+// Stands in for a busy keeper. It counts the requests that it gets, by their heads.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -56,7 +56,7 @@ class SlowServer {
         serve(caller);
       });
     };
-    asio::async_read_until(caller.stream, asio::dynamic_buffer(caller.request), '}', heard);
+    asio::async_read_until(caller.stream, asio::dynamic_buffer(caller.request), "\r\n\r\n", heard);
   }
 
   asio::io_context& loop_;

@@ -133,7 +133,7 @@ TEST_F(Store, AMemberThatIsSlowGetsFewCopiesOfACall) {
 
 TEST_F(Store, AListingThatTakesSixSecondsIsAnsweredAndAskedForOnce) {
   SlowServer member(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
-  const std::string body = R"({"responses":[{"response_range":{}}]})";
+  const std::string body = grpc::framed(grpc::field(3, grpc::field(1, "")));  // an empty listing
   member.answer = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
   member.delay = 6s;
   bool is_answered = false;

@@ -63,4 +63,9 @@ std::optional<Message> take_message(std::string_view& stream) {
   return message;
 }
 
+std::optional<Message> response_in(const HttpReply& reply) {
+  std::string_view body = reply.body ? *reply.body : std::string_view();
+  return take_message(body);
+}
+
 }  // namespace polder::control::grpc

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "control/client/http_client.hpp"
+
 namespace polder::control::grpc {
 
 using Field = std::uint32_t;
@@ -25,7 +27,10 @@ struct Message {
 
 std::string framed(std::string_view message);
 
-// Takes the first message off the stream, if all of it is there. A call that has failed has none.
+// Takes the first message off the stream, if all of it is there.
 std::optional<Message> take_message(std::string_view& stream);
+
+// A call that has failed has none.
+std::optional<Message> response_in(const HttpReply& reply);
 
 }  // namespace polder::control::grpc

@@ -131,7 +131,7 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
     HttpReply reply{.stranger = result == CURLE_PEER_FAILED_VERIFICATION ||
                                 (result == CURLE_SSL_CONNECT_ERROR && !is_cut_off)};
     reply.refused = result == CURLE_COULDNT_CONNECT && !is_cut_off;
-    if (result == CURLE_OK) (status == 200 ? reply.body.emplace() : reply.error) = std::move(body_);
+    if (result == CURLE_OK && status == 200) reply.body = std::move(body_);
     if (reply.body && !received_) {
       server_.answered = now();
       server_.took = now() - *started_;

@@ -18,7 +18,6 @@ namespace polder::control {
 
 struct HttpReply {
   std::optional<std::string> body;  // only with status 200
-  std::string error;                // the body with any other
   bool refused = false;             // nothing listens there
   bool stranger = false;            // the handshake failed, as with another job key
 };

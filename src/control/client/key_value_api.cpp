@@ -87,8 +87,7 @@ KeyValueApi::Request KeyValueApi::call(const char* method, const std::string& re
                                        Duration timeout, Reader read, Done<Answer> done) {
   return http_.call_grpc(url_ + method, grpc::framed(request), timeout,
                          [read = std::move(read), done = std::move(done)](const HttpReply& reply) {
-                           std::string_view body = reply.body ? *reply.body : std::string_view();
-                           const std::optional<Message> response = grpc::take_message(body);
+                           const std::optional<Message> response = grpc::response_in(reply);
                            done(response ? std::optional<Answer>(read(*response)) : std::nullopt);
                          });
 }

@@ -10,6 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kHealedPause = 3s;
 constexpr Duration kIdlePause = 500ms;
 constexpr Duration kBusyPause = 30ms;
 constexpr Duration kProbeLimit = 500ms;
@@ -35,13 +36,14 @@ EtcdMemberId speaker(const Json& reply) {
 }  // namespace
 
 Healer::Healer(HttpClient& http, Greeter& greeter, const Keeper& keeper, std::string address,
-               StoreId store)
+               StoreId store, std::function<bool()> is_healed)
     : http_(http),
       greeter_(greeter),
       keeper_(keeper),
       address_(std::move(address)),
       store_(store),
       keys_(http, address_, store),
+      is_healed_(std::move(is_healed)),
       next_pass_(http.loop()) {
   rest(kIdlePause);
 }
@@ -54,7 +56,9 @@ void Healer::choose(std::vector<Member> wanted) {
 }
 
 void Healer::check_lead() {
-  if (!keeper_.running()) return rest(kIdlePause);
+  if (!keeper_.running() || (is_healed_() && now() < last_pass_ + kHealedPause))
+    return rest(kIdlePause);
+  last_pass_ = now();
   call(kStatusPath, Json::object(), [this](const Json& status) {
     membership_ = {.leader = number<EtcdMemberId>(status, "leader"),
                    .failed_learners = failed_learners_};

@@ -14,8 +14,9 @@ namespace polder::control {
 // afresh and makes one change, so a new leader can take over at any point.
 class Healer {
  public:
+  // While `is_healed`, passes are seldom.
   Healer(HttpClient& http, Greeter& greeter, const Keeper& keeper, std::string address,
-         StoreId store);
+         StoreId store, std::function<bool()> is_healed);
 
   void choose(std::vector<Member> wanted);
 
@@ -45,6 +46,8 @@ class Healer {
   std::string address_;
   StoreId store_;
   KeyValueApi keys_;
+  std::function<bool()> is_healed_;
+  Time last_pass_;
   std::vector<Member> wanted_;
   std::map<EtcdMemberId, Time> silent_since_;
   unsigned failed_learners_ = 0;

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
-#include "control/client/gateway.hpp"
+#include "control/client/grpc.hpp"
 #include "control/ports.hpp"
 
 namespace polder::control {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr const char* kStatusPath = "/etcdserverpb.Maintenance/Status";
+constexpr grpc::Field kLeaderInStatus = 4;
 
 constexpr Duration kRoundGap = 250ms;
 constexpr Duration kProbeLimit = 1s;
@@ -62,16 +65,16 @@ void QuorumGuard::make_a_round() {
 
 void QuorumGuard::probe(const std::string& address, Voter& voter) {
   const auto done = [&voter, start = now()](const HttpReply& reply) {
-    const std::optional<Json> status = parse_reply(reply);
+    const std::optional<grpc::Message> status = grpc::response_in(reply);
     const Duration took = std::clamp(now() - start, kRoundGap, kProbeLimit);
-    const bool is_useful = status && number(*status, "leader") != 0;
+    const bool is_useful = status && status->number(kLeaderInStatus) != 0;
     voter.is_gone = reply.refused || (voter.is_gone && !is_useful);
     voter.useless_for = is_useful ? Duration() : voter.useless_for + took;
     voter.silent_for = status ? Duration() : voter.silent_for + took;
     voter.probe.reset();
   };
-  voter.probe = http_.post(url_of(address, Service::kEtcdClients) + "/v3/maintenance/status", "{}",
-                           kProbeLimit, done);
+  voter.probe = http_.call_grpc(url_of(address, Service::kEtcdClients) + kStatusPath,
+                                grpc::framed(""), kProbeLimit, done);
 }
 
 void QuorumGuard::revive_if_needed() {

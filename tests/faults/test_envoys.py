@@ -69,12 +69,13 @@ def live_through_faults(fleet, options, command, reached, loses_root=False):
     return next_root, root.stdout
 
 
-def are_behind_envoys(fleet, members, pods):
+def are_behind_envoys(fleet, blocks):
     """Over a few messages of each, while no job runs that would need other links."""
+    envoys = {one: set(block[:ENVOYS]) for block in blocks for one in block[ENVOYS:]}
     fleet.forget()
-    wait_until(lambda: min(map(fleet.messages().__getitem__, members)) >= 8, "messages")
+    wait_until(lambda: min(map(fleet.messages().__getitem__, envoys)) >= 8, "messages")
     peers = fleet.peers()
-    return all(peers[one] == set(range(one % pods, ENVOYS * pods, pods)) for one in members)
+    return all(peers[one] == envoys[one] for one in envoys)
 
 
 @pytest.mark.long
@@ -84,8 +85,9 @@ def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job,
         options = "--dead-after 3 --cut-off-after 300"
         fleet.start(range(fleet.machines - 1), options, mixer.command)
         wait_until(lambda: fleet.dialled(ETCD_CLIENTS), "a store")
-        members = range(2 * ENVOYS, fleet.machines - 1)
-        wait_until(lambda: are_behind_envoys(fleet, members, 2), "the links to settle")
+        # The join hosts have traded places with the last three of block 0.
+        blocks = [14, 10, 4, 6, 8], [12, 3, 5, 7, 9, 11, 13]
+        wait_until(lambda: are_behind_envoys(fleet, blocks), "the links to settle")
         root, earlier = live_through_faults(
             fleet, options, mixer.command, lambda *_: check_callers(fleet)
         )
@@ -94,7 +96,7 @@ def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job,
 
 def test_a_forecast_on_pods_of_64(as_root, request, start_job, tmp_path, record_figure):
     pods = request.config.getoption("--fleet") // POD_OF_THE_TARGET or pytest.skip("needs --fleet")
-    side = 64 * round((pods * POD_OF_THE_TARGET) ** 0.5)
+    side = 32 * round((pods * POD_OF_THE_TARGET) ** 0.5)  # each save of each seat has a copy of it
     land = tmp_path / "coast"
     assert run(ROOT / "bench/coast.py", land, "--cells", side, "--duration", 120).status == 0
     flood = [program("polder-flood"), land / "scenario.toml", "--out"]

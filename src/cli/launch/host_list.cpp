@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 
 #include "control/ports.hpp"
 #include "os/net/address.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/store/uplinks.hpp"
 
 namespace polder {
@@ -25,16 +27,43 @@ std::optional<std::size_t> find_self(const std::vector<std::string>& hosts, cons
   return found == hosts.end() ? std::nullopt : std::optional<std::size_t>(found - hosts.begin());
 }
 
+std::vector<std::string> read_hosts(const RunOptions& options, const Settings& settings) {
+  std::vector<std::string> listed;
+  std::ifstream file(options.peer_file);
+  for (std::string entry; file >> entry;) listed.push_back(control::complete_address(entry));
+  std::vector<std::size_t> founders;
+  for (const std::string& host : options.join) {
+    const auto found = std::ranges::find(listed, control::complete_address(host));
+    if (found != listed.end() && founders.size() < founders_for(settings))
+      founders.push_back(found - listed.begin());
+  }
+  std::vector<std::string> hosts;
+  for (const std::size_t host : dealing_order(listed.size(), founders, settings))
+    hosts.push_back(listed[host]);
+  return hosts;
+}
+
 }  // namespace
+
+std::vector<std::size_t> dealing_order(std::size_t hosts, const std::vector<std::size_t>& founders,
+                                       const Settings& settings) {
+  std::vector<std::size_t> order(hosts);
+  std::iota(order.begin(), order.end(), 0);
+  const std::size_t seats = Seating(settings.shape, settings.machines).machine_count(Pod{0});
+  if (hosts < settings.machines || seats < store::kEnvoys + kDomains) return order;
+  const std::vector<std::size_t> places = keepers_places(seats);
+  for (std::size_t at = 0; at < founders.size(); ++at)
+    std::swap(*std::ranges::find(order, founders[at]),
+              order[places[at] * settings.shape.pod_count()]);
+  return order;
+}
 
 void place_among_hosts(AgentOptions& agent, const RunOptions& options) {
   const std::size_t pods = agent.settings.shape.pod_count();
   std::optional<std::size_t> number = options.host_number;
   std::vector<std::string> block = options.block;
   if (!options.peer_file.empty()) {
-    std::vector<std::string> hosts;
-    std::ifstream file(options.peer_file);
-    for (std::string entry; file >> entry;) hosts.push_back(entry);
+    const std::vector<std::string> hosts = read_hosts(options, agent.settings);
     number = find_self(hosts, agent.member);
     // A spare that is not on the list is best served by any block.
     const std::size_t any = std::hash<std::string>()(agent.member.address);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <asio/ip/address.hpp>
+#include <numeric>
 #include <random>
 
 #include "cli/launch/host_list.hpp"
@@ -113,6 +114,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
     founders_.push_back({host, spans_hosts_ && is_loopback(ip) ? ip_towards(others) : ip,
                          port_of(fleet.slots[slot])});
   }
+  std::vector<std::size_t> first_slots(founders_.size());
+  std::iota(first_slots.begin(), first_slots.end(), 0);
+  dealt_ = dealing_order(fleet.slots.size(), first_slots, settings);
   if (fleet.slots.size() > 1) common_.founders = founders_;
   if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
 }
@@ -154,11 +158,11 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
 }
 
 // None if one of them has no name that other hosts could use.
-std::vector<std::string> Assignments::block_of(std::size_t slot) const {
+std::vector<std::string> Assignments::block_of(std::size_t number) const {
   const std::size_t pods = settings_.shape.pod_count();
   std::vector<std::string> block;
-  for (std::size_t at = slot % pods; at < fleet_.slots.size() && block.size() < kMostEnvoys;
-       at += pods) {
+  for (number %= pods; number < dealt_.size() && block.size() < kMostEnvoys; number += pods) {
+    const std::size_t at = dealt_[number];
     const Host& host = fleet_.slots[at].host;
     const std::string& name = at < founders_.size() ? founders_[at].host
                               : fleet_.uses_slurm   ? host.address
@@ -171,8 +175,9 @@ std::vector<std::string> Assignments::block_of(std::size_t slot) const {
 
 Assignment Assignments::first(std::size_t slot) const {
   Assignment assignment = make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
-  assignment.order.flags.push_back(fmt::format("--host-number={}", slot));
-  if (const std::vector<std::string> block = block_of(slot); !block.empty())
+  const std::size_t number = std::ranges::find(dealt_, slot) - dealt_.begin();
+  assignment.order.flags.push_back(fmt::format("--host-number={}", number));
+  if (const std::vector<std::string> block = block_of(number); !block.empty())
     assignment.order.flags.push_back(fmt::format("--block={}", fmt::join(block, ",")));
   if (slot < founder_count()) assignment.order.saved_file = saved_.local_file;
   return assignment;

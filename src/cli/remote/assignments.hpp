@@ -27,7 +27,7 @@ class Assignments {
 
  private:
   Assignment make(const AgentSlot& slot, Settings settings, bool standby) const;
-  std::vector<std::string> block_of(std::size_t slot) const;
+  std::vector<std::string> block_of(std::size_t number) const;
   std::uint16_t port_of(const AgentSlot& slot) const;
 
   const RunOptions& options_;
@@ -37,7 +37,8 @@ class Assignments {
   SavedDisks saved_;
   Order common_;
   std::vector<Founder> founders_;
-  bool spans_hosts_ = false;  // so that a loopback address is of no use
+  std::vector<std::size_t> dealt_;  // the slots, by their host numbers
+  bool spans_hosts_ = false;        // so that a loopback address is of no use
 };
 
 }  // namespace polder::remote

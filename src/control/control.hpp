@@ -83,8 +83,12 @@ class Control {
   // have been applied, or may yet be. It is never applied twice.
   virtual void transact(Transaction transaction, std::function<void(bool applied)> answered) = 0;
 
-  // `listed` is not called if the listing fails.
+  // `listed` is not called if the listing fails. Watched keys are listed as this machine has heard
+  // them, for as long as a way leads to the store.
   virtual void list(std::string prefix, std::function<void(std::vector<StoreEntry>)> listed) = 0;
+
+  // Creates those of these watched keys that are absent. Call it every second until they are heard.
+  virtual void announce(std::map<std::string, std::string> values) = 0;
 
   // A frame for which store::is_store_letter holds, and a connection that was refused. Pass them on
   // for as long as this lives, since other machines may reach the store through this one.

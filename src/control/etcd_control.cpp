@@ -46,6 +46,11 @@ class EtcdControl final : public Control {
     advance_soon();
   }
 
+  void announce(store::Values values) override {
+    access_.announce(std::move(values));
+    advance_soon();
+  }
+
   void receive(const Frame& frame) override {
     access_.receive(frame, now());
     advance_soon();

@@ -25,6 +25,11 @@ class MemoryControl final : public Control {
     mailbox_.post(std::move(listed), store_.list(prefix));
   }
 
+  void announce(std::map<std::string, std::string> values) override {
+    for (const auto& [key, value] : values)
+      transact({.expect = {{key, 0}}, .put = {{key, value}}}, [](bool) {});
+  }
+
   // There is no other machine to hand the store to, or to turn away.
   void receive(const Frame&) override {}
   void note_refused(const std::string&) override {}

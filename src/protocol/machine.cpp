@@ -332,7 +332,7 @@ void Machine::Parts::begin(Plan plan) {
     take_newer(context_.entries, self_.record->entries);
   context_.decisions.needs_causes = context_.decisions.needs_causes || plan.needs_causes;
   if (plan.needs_causes) context_.post.note_observing();
-  context_.directory.begin(plan);
+  context_.directory.begin(plan, self_.host_number);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);
   if (context_.roster->leader(Pod{0}).id == context_.self.id) {

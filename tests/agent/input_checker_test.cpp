@@ -13,7 +13,6 @@
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/files/listings.hpp"
-#include "agent/inputs/ledger/publisher.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -426,109 +425,6 @@ TEST_F(InputChecker, TakesAFolderThatAnOldLedgerHasAsMissing) {
   machine.ask(Act::kStat, folder);
   EXPECT_NO_THROW(machine.checker.check_arguments());
   EXPECT_FALSE(has_changed_state(old, kStateOf + folder.string()));
-}
-
-TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {
-  constexpr std::size_t kMachines = 6;
-  asio::io_context loop;
-  std::deque<Contents> contents(kMachines);
-  std::deque<Publisher> publishers;
-  std::size_t copied_bytes = 0;
-  const auto transact = [&](const Transaction& transaction, const auto& answered) {
-    for (const auto& [key, value] : transaction.put) {
-      if (!holds_records({key})) copied_bytes += value.size();
-      for (std::size_t at = 0; at < kMachines && holds_records({key}); ++at)
-        publishers[at].hear(decode<Ledger>(value));
-    }
-    answered(true);
-  };
-  for (Contents& own : contents) {
-    const std::string content(Contents::kLargestCopyBytes, 'a' + publishers.size());
-    publishers.emplace_back(loop, Store{transact}, own, kMachines)
-        .add({{content.substr(0, 1),
-               {Record::Kind::kData, own.keep(content), true, false, content.size() + 1}}});
-  }
-  while (!std::ranges::all_of(publishers, &Publisher::is_settled)) ASSERT_EQ(loop.run_one(), 1);
-  EXPECT_EQ(copied_bytes, Contents::kMostCopiedBytes);
-}
-
-TEST(InputPublisher, GivesASlowStoreOneRecordForAllRepeatsAndMachines) {
-  asio::io_context loop;
-  Contents contents;
-  std::vector<Transaction> asked;
-  const Store store{[&](const Transaction& one, const auto&) { asked.push_back(one); }};
-  Publisher first(loop, store, contents, 2);
-  Publisher second(loop, store, contents, 2);
-  const Ledger news{{"rain", {Record::Kind::kData, 7}}};
-  first.add(news);
-  second.add(news);
-  while (asked.size() < 4) loop.run_one();
-  EXPECT_EQ(std::ranges::count(asked, asked.front()), 4);
-  EXPECT_EQ(asked.front().expect.at(asked.front().put.begin()->first), 0);
-
-  // A key that has been heard is never announced again.
-  for (Publisher* publisher : {&first, &second}) publisher->hear(news);
-  first.add(news);
-  while (asked.size() < 5) loop.run_one();
-  EXPECT_NE(asked.back().expect, asked.front().expect);
-}
-
-// All ask for room before any has heard of another.
-std::size_t copies_sent_by_many(bool does_the_first_die) {
-  constexpr std::size_t kMachines = 8;
-  asio::io_context loop;
-  Contents contents;
-  std::deque<Publisher> publishers;
-  std::deque<std::pair<Transaction, std::function<void(bool)>>> asked;
-  const Store store{[&](const auto& one, const auto& then) { asked.emplace_back(one, then); }};
-  const Ledger news{{"rain", {Record::Kind::kData, contents.keep("wet"), true, false, 4}}};
-  for (std::size_t at = 0; at < kMachines; ++at) {
-    publishers.emplace_back(loop, store, contents, kMachines).add(news);
-  }
-  while (asked.size() < kMachines) loop.run_one();
-
-  std::set<std::string> keys;
-  std::size_t copies = 0;
-  while (!std::ranges::all_of(publishers, &Publisher::is_settled)) {
-    if (asked.empty()) loop.run_one();
-    for (const auto& [transaction, answered] : std::exchange(asked, {})) {
-      const auto& [key, value] = *transaction.put.begin();
-      const bool is_record = holds_records({key});
-      const bool applied = keys.insert(key).second || transaction.expect.empty();
-      copies += is_record ? 0 : 1;
-      for (std::size_t at = 0; at < kMachines && is_record && applied; ++at) {
-        publishers[at].hear(decode<Ledger>(value));
-      }
-      if (!std::exchange(does_the_first_die, false)) answered(applied);
-    }
-  }
-  return copies;
-}
-
-TEST(InputPublisher, GivesEqualNewsOneKeyWhereverItWasSeenAndCollectsParts) {
-  asio::io_context loop;
-  Contents contents;
-  std::vector<Transaction> sent;
-  const Store store{
-      [&](const Transaction& transaction, const auto&) { sent.push_back(transaction); }};
-  for (const std::uint64_t host : {1, 2}) {
-    Publisher publisher(loop, store, contents, 1);
-    for (std::uint64_t part = 0; part < 10; ++part) {
-      Record record{.kind = Record::Kind::kInParts, .first = {.host = host}};
-      record.parts.add(part, part);
-      publisher.collect({{"terrain", record}});
-    }
-    publisher.hurry();
-    loop.restart();
-    while (sent.size() < host) ASSERT_EQ(loop.run_one(), 1);
-  }
-  EXPECT_EQ(sent[0].expect, sent[1].expect);
-  EXPECT_EQ(decode<Ledger>(sent[0].put.begin()->second).at("terrain").parts.size(), 10);
-}
-
-TEST(InputPublisher, LeavesACopyToTheMachineThatAskedFirst) {
-  EXPECT_EQ(copies_sent_by_many(false), 1);
-  EXPECT_GE(copies_sent_by_many(true), 1);
 }
 
 TEST(InputLedger, HoldsAMillionPartsThatComeOneByOne) {

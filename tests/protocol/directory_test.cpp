@@ -20,14 +20,14 @@ class Lookups : public testing::Test {
  protected:
   static constexpr int kPods = 40;
 
-  Lookups() {
+  explicit Lookups(std::optional<std::size_t> host_number = {}) {
     Plan plan{.origins = std::vector<Save>(kPods, {{}, {std::vector<Progress>(2)}})};
     for (int first = 0; first < 3 * kPods; first += 3) {
       plan.views.push_back(view_of({first, first + 1, first + 2}));
     }
     store_.apply({.put = entries_of(plan, context_.seating, 1)});
     context_.plan = decode<Plan>(store_.list(keys::kPlan).front().value);
-    directory_.begin(*context_.plan);
+    directory_.begin(*context_.plan, host_number);
     settle();
   }
 
@@ -40,6 +40,7 @@ class Lookups : public testing::Test {
         if (const auto* list = std::get_if<effect::ListStore>(&effect)) {
           listed_.push_back(list->prefix);
           for (ViewNews& news : directory_.receive({list->prefix, store_.list(list->prefix)})) {
+            if (includes(news.view.seats, context_.self.id)) directory_.appoint(news.pod);
             context_.roster->install(news.pod, std::move(news.view));
           }
         } else {
@@ -61,6 +62,20 @@ class Lookups : public testing::Test {
   std::vector<std::string> listed_;
   std::vector<std::string> sent_to_;
 };
+
+template <std::size_t kHostNumber>
+class Dealt : public Lookups {
+ protected:
+  Dealt() : Lookups(kHostNumber) {}
+};
+using SeatedAsDealt = Dealt<42>;
+using SeatedElsewhere = Dealt<43>;
+
+TEST_F(SeatedAsDealt, AMachineNeedsNoRoll) { EXPECT_THAT(listed_, ElementsAre(keys::pod(Pod{2}))); }
+
+TEST_F(SeatedElsewhere, AMachineFindsItsPodInTheRoll) {
+  EXPECT_EQ(directory_.appointment(), Pod{2});
+}
 
 TEST_F(Lookups, AMachineFindsItsPodAndReadsNoOther) {
   EXPECT_EQ(directory_.appointment(), Pod{2});

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "model/memory_store.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::store {
 namespace {
@@ -252,6 +253,41 @@ TEST_F(Envoys, AWriteThatIsRuledOutTravelsWithoutItsValuesAndKeepsItsOutcome) {
   await([&] { return outcomes.size() == 2; });
   EXPECT_TRUE(outcomes[12] && !outcomes[16]);
   EXPECT_TRUE(all([](const Machine& machine) { return machine.bytes_received < 10'000; }));
+}
+
+TEST_F(Envoys, MergeTheNoticesOfAllMachinesIntoAFewWrites) {
+  start();
+  for (auto& [number, machine] : machines_)
+    machine.access->announce({{"job/all", "x"}, {"job/" + std::to_string(number), "x"}});
+  await([&] { return all([](const Machine& one) { return one.heard.size() == kMachines + 1; }); });
+  EXPECT_LE(calls_, 12);
+  EXPECT_EQ(store_.list("job/all").front().version, 1);
+}
+
+TEST_F(Envoys, ANoticeThatIsRepeatedGetsRoundADeadEnvoyAndADeadKeeper) {
+  start();
+  machines_.erase(0);
+  machines_.erase(30);
+  for (int repeat = 0; repeat < 4; ++repeat) {
+    for (const int member : {12, 16, 20})
+      machines_[member].access->announce({{"job/" + std::to_string(member), "x"}});
+    run_for(1s);
+  }
+  EXPECT_TRUE(all([](const Machine& one) { return one.heard.size() == 3; }));
+}
+
+TEST_F(Envoys, HearNothingOfOffersWhichKeepersListFromMemory) {
+  start();
+  machines_[12].access->transact(
+      {.put = {{keys::volunteer(MachineId{13}), "x"}}}, [](bool) {}, now_);
+  put(12, "job/a");
+  EXPECT_TRUE(all([](const Machine& one) { return one.heard.size() == 1; }));
+  calls_ = 0;
+  std::size_t offers = 0;
+  machines_[29].access->list(
+      keys::kVolunteers, [&](const auto& all) { offers = all.size(); }, now_);
+  await([&] { return offers == 1; });
+  EXPECT_EQ(calls_, 0);
 }
 
 TEST_F(Envoys, LargeNewsComesOnceAndInOneOrder) {

@@ -79,7 +79,10 @@ Store Gate::store() {
   const auto list = [this](const std::string& prefix, const auto& then) {
     control_->list(prefix, posted_to(server_loop_, then));
   };
-  return {posted_to(loop_, transact), posted_to(loop_, list)};
+  const auto announce = [this](const std::map<std::string, std::string>& values) {
+    control_->announce(values);
+  };
+  return {posted_to(loop_, transact), posted_to(loop_, list), posted_to(loop_, announce)};
 }
 
 std::map<std::string, std::string> Gate::environment() const {
@@ -198,7 +201,7 @@ void Gate::hear(const StoreEntry& entry) {
     asio::post(server_loop_, [this, plan = decode<Plan>(entry.value)] { server_.begin(plan); });
   }
   if (!holds_records(entry) && !tells_of_progress(entry)) return;
-  if (holds_records(entry)) log_->add(entry.value);
+  if (holds_records(entry)) log_->add(records_in(entry));
   asio::post(server_loop_, [this, entry] { server_.hear(entry); });
 }
 

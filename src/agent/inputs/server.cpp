@@ -193,9 +193,9 @@ void Server::begin(const Plan& plan) {
 void Server::hear(const StoreEntry& entry) {
   if (tells_of_progress(entry)) return publisher_.hear_of_progress(entry);
   guarded([&] {
-    const auto records = decode<Ledger>(entry.value);
+    const auto records = decode<Ledger>(records_in(entry));
     check([this, records] { checker_.learn(records); });
-    publisher_.hear(records);
+    publisher_.hear(entry, records);
     // After a power cut, a machine that had forgotten an acceptance would go by the save.
     const auto is_accepted = [&](const auto& one) {
       return one.second.accepted_in != 0 &&

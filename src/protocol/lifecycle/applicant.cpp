@@ -8,8 +8,8 @@
 namespace polder {
 namespace {
 
-// A founder rests for this many times as long as its last listing took, however large that was.
-constexpr int kRestsForAListing = 2;
+// A founder looks at the offers the less often the more there are.
+constexpr Duration kRestForEachOffer = 100us;
 
 // How often a machine that waits checks that the store still answers.
 constexpr Duration kReminder = 1s;
@@ -34,11 +34,13 @@ void Applicant::receive(const input::StoreListed& listing) {
 }
 
 void Applicant::consider(const std::vector<StoreEntry>& listing) {
-  const Duration took = context_.now - std::exchange(listing_since_, {}).value_or(context_.now);
-  planning_.hold_until(context_.now +
-                       std::clamp<Duration>(kRestsForAListing * took, kPatience, kReminder));
+  planning_.hold_until(context_.now + kPatience + kRestForEachOffer * std::ssize(listing));
+  // The answer to its own offer may have overtaken the news of it.
+  if (std::ranges::count(listing, keys::volunteer(context_.self.id), &StoreEntry::key) == 0) return;
   std::vector<Volunteer> volunteers;
-  for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
+  for (const StoreEntry& entry : listing) {
+    if (!entry.value.empty()) volunteers.push_back(decode<Volunteer>(entry.value));
+  }
   if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
   const auto drawn = draw_up_plan(context_.settings, std::move(volunteers),
                                   context_.now - volunteers_.second, index(context_.self.id));
@@ -79,11 +81,11 @@ std::vector<std::string> Applicant::block() const {
 void Applicant::offer_itself() {
   const MachineId id = context_.self.id;
   if (!context_.plan && offered_) {
-    context_.emit(effect::ListStore{keys::kEnding});  // which envoys merge, unlike a write
+    context_.emit(effect::ListStore{keys::kEnding});  // which costs the store nothing
   } else if (!context_.plan) {
     const std::string key = keys::volunteer(id);
     context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(abridged(self_)).header}}, {}}});
-  } else if (context_.directory.is_spare()) {
+  } else if (context_.directory.is_spare() && !context_.directory.is_enlisted()) {
     context_.emit(
         effect::Transact{{{{keys::seen(id), 0}},
                           {{keys::seen(id), ""}, {keys::spare(id), encode(context_.self).header}},
@@ -120,7 +122,6 @@ void Applicant::think() {
   }
   if (was_stopped_) context_.conclude_as_asked();
   if (self_.founder && offered_ && planning_.allows(context_.now, kPatience)) {
-    listing_since_ = listing_since_.value_or(context_.now);
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
 }
@@ -137,7 +138,7 @@ void Applicant::close(const Ending& ending) {
 
 void Applicant::withdraw() {
   const MachineId id = context_.self.id;
-  context_.emit(effect::Transact{{.erase = {keys::volunteer(id), keys::spare(id)}}});
+  context_.emit(effect::Transact{{.put = {{keys::volunteer(id), ""}}, .erase = {keys::spare(id)}}});
 }
 
 // Only the store can bring a plan, and only a leader can show that a run is still alive.

@@ -44,7 +44,6 @@ class Applicant {
   bool was_stopped_ = false;
   Time store_answered_ = context_.now;
   std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
-  std::optional<Time> listing_since_;                         // of the volunteers
   Throttle offering_;
   Throttle standing_by_;
   Throttle planning_;

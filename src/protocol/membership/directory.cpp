@@ -12,6 +12,9 @@ namespace {
 // A new view is mostly heard of from its members, so looking for one on mere silence can be slow.
 constexpr Duration kDoubtEvery = 1s;
 
+// For a spare that has had no reason to think that a pod could not reach it.
+constexpr Duration kCheckSeenEvery = 10s;
+
 // With more pods than this to look up, one listing of them all is quicker.
 constexpr std::size_t kMostSingleLookups = 16;
 
@@ -40,7 +43,7 @@ std::map<std::string, std::string> entries_of(Plan plan, const Seating& seating,
   return entries;
 }
 
-void Directory::begin(Plan& plan) {
+void Directory::begin(Plan& plan, std::optional<std::size_t> host_number) {
   watched_pods_ = plan.views.size();
   watched_origins_ = plan.origins;
   common_origin_ = {{kJobLevel, plan.superstep},
@@ -48,7 +51,9 @@ void Directory::begin(Plan& plan) {
   common_origin_.position[kJobLevel].superstep = plan.superstep;
   context_.roster.emplace(context_.seating, std::exchange(plan.views, {}));
   appointment_ = context_.roster->pod_of(context_.self.id);
-  has_read_roll_ = appointment_ || unwatched_count() == 0;
+  has_read_roll_ = unwatched_count() == 0;
+  const auto dealt = static_cast<Pod>(host_number.value_or(0) % context_.seating.pods().count);
+  if (needs_roll() && !knows(dealt)) likeliest_pod_ = dealt;
 }
 
 std::size_t Directory::unwatched_count() const {
@@ -115,6 +120,7 @@ void Directory::doubt(Pod pod) {
 void Directory::take(const StoreEntry& entry, std::vector<ViewNews>& views) {
   const MachineId self = context_.self.id;
   if (entry.key == keys::seen(self)) {
+    is_enlisted_ = true;
     if (!entry.value.empty()) views.push_back(decode<ViewNews>(entry.value));
     return;
   }
@@ -142,14 +148,16 @@ std::vector<ViewNews> Directory::receive(const input::StoreListed& listing) {
   asked_.reset();
   asking_.release();
   waiting_ = {};
-  has_read_roll_ = true;  // nothing else is asked for before it
+  has_read_roll_ |= listing.prefix == keys::roll(context_.self.id, context_.seating.pods().count);
   for (const StoreEntry& entry : listing.entries) take(entry, views);
   return views;
 }
 
 // The machine's own pod comes first, as its recovery may be waiting.
 std::optional<std::string> Directory::next_prefix() {
-  if (!has_read_roll_) return keys::roll(context_.self.id, context_.seating.pods().count);
+  // A whole block asks for that at once, so its envoys merge the calls.
+  if (likeliest_pod_) return keys::pod(*std::exchange(likeliest_pod_, std::nullopt));
+  if (needs_roll()) return keys::roll(context_.self.id, context_.seating.pods().count);
   std::set<Pod> due = behind_;
   due.insert(doubted_.begin(), doubted_.end());
   if (due.empty()) return std::nullopt;
@@ -171,14 +179,17 @@ void Directory::think() {
   if (doubts) {
     for (const MachineId id : context_.post.unanswered_for(context_.settings.dead_after)) {
       if (const std::optional<Pod> pod = context_.roster->pod_of(id)) doubt(*pod);
+      checking_seen_.release();
     }
   }
   if (!asked_) asked_ = next_prefix();
   // A pod may have seated this spare, and given it up again, without ever reaching it.
-  if (!asked_ && doubts && is_spare()) asked_ = keys::seen(context_.self.id);
+  if (!is_enlisted_ || context_.now < context_.dazed_until) checking_seen_.release();
+  if (!asked_ && doubts && is_spare() && checking_seen_.allows(context_.now, kCheckSeenEvery))
+    asked_ = keys::seen(context_.self.id);
   if (asked_ && asking_.allows(context_.now, kHeartbeat)) context_.emit(effect::ListStore{*asked_});
 
-  const bool is_needed = !has_read_roll_ || !behind_.empty();
+  const bool is_needed = needs_roll() || !behind_.empty();
   if (waiting_.held(context_.now, is_needed) > context_.settings.cut_off) {
     context_.conclude(Outcome::kHalted,
                       fmt::format("{} could not reach the control store", context_.self.name));

@@ -23,8 +23,9 @@ class Directory {
  public:
   explicit Directory(Context& context) : context_(context) {}
 
-  // Takes the plan's views and origins into the roster.
-  void begin(Plan& plan);
+  // Takes the plan's views and origins into the roster. A machine's number in the list of hosts
+  // tells which pod to look for it in first.
+  void begin(Plan& plan, std::optional<std::size_t> host_number = {});
 
   Range<Pod> watched() const { return {Pod{0}, watched_pods_}; }
   bool watches(Pod pod) const { return watched().contains(pod); }
@@ -48,6 +49,7 @@ class Directory {
 
   // Whether the plan is known to have left this machine out, and no pod to have taken it since.
   bool is_spare() const { return has_read_roll_ && !appointment_; }
+  bool is_enlisted() const { return is_enlisted_; }  // the store has this spare's offer
 
   // The pod that has seated this machine, even if it has given it up since.
   std::optional<Pod> appointment() const { return appointment_; }
@@ -72,6 +74,7 @@ class Directory {
     Router::Corner corner{};
   };
 
+  bool needs_roll() const { return !has_read_roll_ && !appointment_; }
   bool follow(Pod pod);
   bool is_current(Pod pod) const;
   void dispatch(Held letter);
@@ -87,13 +90,15 @@ class Directory {
   std::set<Pod> doubted_;  // followed, and to be looked up once
   std::vector<Held> held_;
   bool has_read_roll_ = false;
+  bool is_enlisted_ = false;
+  std::optional<Pod> likeliest_pod_;  // until it has been asked for
   std::optional<Pod> appointment_;
 
-  // One at a time, since each further one would cost the store a connection.
-  std::optional<std::string> asked_;
+  std::optional<std::string> asked_;  // one at a time
   ConditionTimer waiting_;
   Throttle asking_;
   Throttle doubting_;
+  Throttle checking_seen_;
 };
 
 }  // namespace polder

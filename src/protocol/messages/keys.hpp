@@ -46,8 +46,8 @@ inline std::string roll(MachineId id, std::size_t pages) {
   return fmt::format("roll/{}/", index(id) % pages);
 }
 
-// A Volunteer, for drawing up the plan.
-inline const std::string kVolunteers = "volunteer/";
+// A Volunteer, for drawing up the plan, or empty once it has withdrawn. Only keepers hear of these.
+inline const std::string kVolunteers = std::string(kWatchedPrefix) + "volunteer/";
 inline std::string volunteer(MachineId id) { return fmt::format("{}{:x}", kVolunteers, index(id)); }
 
 // A Member that the plan left out, until it is seated. The id is in binary, so that each further

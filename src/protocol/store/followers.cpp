@@ -15,6 +15,9 @@ constexpr Duration kForgotten = 2 * kFollowEvery + 1s;
 constexpr std::size_t kSmallNewsBytes = 16 << 10;
 constexpr std::size_t kLargeNewsBytes = 1 << 20;
 
+// While keys change all the time, each follower is told the less often the more of them there are.
+constexpr Duration kRestForEachLetter = 2ms;
+
 }  // namespace
 
 void Followers::receive(const std::string& from, const Follow& follow) {
@@ -27,12 +30,14 @@ void Followers::receive(const std::string& from, const Follow& follow) {
 void Followers::tell(const Standing& standing, const std::vector<std::string>& keepers,
                      Outbox& outbox) {
   std::erase_if(followers_, [&](const auto& one) { return now_ - one.second.spoke > kForgotten; });
+  const bool is_rested = now_ >= pace_.next();
   for (auto& [address, follower] : followers_) {
     const Revision heard = follower.said.heard;
     const Follow::Wish wish = std::exchange(follower.said.wish, Follow::Wish::kNothing);
-    const bool is_due = heard < watched_.heard() &&
+    const bool is_due = is_rested && heard < watched_.heard() &&
                         (heard >= follower.told || now_ - follower.told_at >= kRepeatAfter);
     if (!is_due && wish == Follow::Wish::kNothing && standing == follower.told_standing) continue;
+    if (is_due) pace_.spend(now_, kRestForEachLetter);
 
     const bool is_notice =
         wish != Follow::Wish::kLargeNews && watched_.has_more_than(kSmallNewsBytes, heard);
@@ -43,6 +48,10 @@ void Followers::tell(const Standing& standing, const std::vector<std::string>& k
     follower.told = news.newest;
     follower.told_at = now_;
   }
+}
+
+Time Followers::next_turn() const {
+  return pace_.next() > now_ ? pace_.next() : now_ + kRepeatAfter / 2;
 }
 
 bool Followers::have_heard_all() const {

@@ -1,6 +1,7 @@
 // The machines that hear of the store through this one: an envoy's block, or a keeper's envoys.
 #pragma once
 
+#include "protocol/store/pace.hpp"
 #include "protocol/store/watched_keys.hpp"
 
 namespace polder::store {
@@ -16,6 +17,7 @@ class Followers {
 
   bool empty() const { return followers_.empty(); }
   bool have_heard_all() const;
+  Time next_turn() const;  // while they have not
 
  private:
   struct Follower {
@@ -29,6 +31,7 @@ class Followers {
   const Time& now_;
   const WatchedKeys& watched_;
   std::map<std::string, Follower> followers_;
+  Pace pace_{std::chrono::seconds(1)};
 };
 
 }  // namespace polder::store

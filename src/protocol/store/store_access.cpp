@@ -13,7 +13,8 @@ const std::string kOwnMember;  // as a way
 
 constexpr Duration kTurnWithCalls = 25ms;
 constexpr Duration kLongestDelay = 100ms;  // of a turn, unless this machine was paused
-constexpr Duration kLostAfter = 2s;        // longer than an election
+constexpr Duration kLongestWaitForABatch = 2s;
+constexpr Duration kLostAfter = 2s;  // longer than an election
 
 }  // namespace
 
@@ -39,15 +40,29 @@ void StoreAccess::list(const std::string& prefix,
                        std::function<void(std::vector<StoreEntry>)> listed, Time now) {
   if (!has_joined_) return;
   keep_time(now);
+  if (is_watched(prefix)) {
+    const bool is_of_offers = prefix.starts_with(keys::kVolunteers);
+    if (is_of_offers ? !has_own_member_ : !is_served()) return;
+    output_.answers.emplace_back(
+        [listed = std::move(listed),
+         entries = (is_of_offers ? offers_ : watched_).list(prefix)]() mutable {
+          listed(std::move(entries));
+        });
+    return;
+  }
   calls_.list(prefix,
               [listed = std::move(listed)](Reply reply) { listed(std::move(reply.entries)); });
+}
+
+void StoreAccess::announce(Values values) {
+  if (has_joined_) notices_.add(std::move(values));
 }
 
 void StoreAccess::try_store(StoreId store, std::vector<std::string> keepers) {
   if (store != store_) {
     if (has_joined_) return;
     store_ = store;
-    watched_ = {};
+    watched_ = offers_ = {};
     at_first_word_ = {};
     has_own_member_ = has_kept_ = false;
     uplinks_.clear();
@@ -73,6 +88,9 @@ void StoreAccess::receive(const Frame& frame, Time now) {
   }
   if (!is_ours || !has_joined_) return;
   for (Call& call : letter.calls) calls_.pass_on(letter.from, std::move(call));
+  // Only toward a keeper, so that none goes in a circle.
+  if (!letter.notices.empty() && standing().reach != Reach::kNone)
+    announce(std::move(letter.notices));
   if (!letter.replies.empty()) uplinks_.note_reply(letter.from);
   for (Reply& reply : letter.replies) settle(std::move(reply));
 }
@@ -103,12 +121,24 @@ void StoreAccess::note_refused(const std::string& address) {
 void StoreAccess::take_own_news(StoreId store, Revision up_to, std::vector<Change> changes) {
   if (store != store_) return;
   has_own_member_ = has_kept_ = true;
-  watched_.take({.up_to = up_to, .changes = std::move(changes)});
+  News offers{.up_to = up_to};
+  News others{.up_to = up_to};
+  for (Change& change : changes) {
+    News& news = change.entry.key.starts_with(keys::kVolunteers) ? offers : others;
+    news.changes.push_back(std::move(change));
+  }
+  offers_.take(std::move(offers));
+  // Followers would be told of a new revision, even with nothing in it.
+  if (!others.changes.empty() || watched_.heard() == Revision{}) watched_.take(std::move(others));
 }
 
 void StoreAccess::settle(Reply reply) {
   if (auto answer = calls_.settle(std::move(reply), outbox_))
     output_.answers.push_back(std::move(answer));
+}
+
+bool StoreAccess::is_served() const {
+  return has_own_member_ || uplinks_.best_reach() != Reach::kNone;
 }
 
 Standing StoreAccess::standing() const {
@@ -144,10 +174,35 @@ void StoreAccess::send_calls() {
   }
 }
 
+void StoreAccess::pass_on_notices() {
+  const std::vector<std::string> ways =
+      uplinks_.ways(std::max(uplinks_.best_reach(), Reach::kEnvoy));
+  if (ways.empty()) return;
+  Values batch = notices_.take_batch_to_pass_on();
+  if (batch.empty()) return;
+  const std::string& way = ways[notices_.repeats() % ways.size()];
+  outbox_[way].notices = std::move(batch);
+  uplinks_.doubt(way);
+}
+
+// A batch is refused if another keeper has stored one of its keys, which this one is about to hear.
+void StoreAccess::store_notices() {
+  if (now_ < stores_notices_until_) return;
+  Transaction transaction{.put = notices_.take_batch()};
+  if (transaction.put.empty()) return;
+  for (const auto& [key, value] : transaction.put) transaction.expect[key] = 0;
+  stores_notices_until_ = now_ + kLongestWaitForABatch;
+  auto replied = [this, batch = transaction.put](const Reply& reply) mutable {
+    stores_notices_until_ = now_;
+    if (!reply.applied) notices_.add(std::move(batch));
+  };
+  calls_.write(std::move(transaction), std::move(replied));
+}
+
 StoreAccess::Output StoreAccess::advance(Time now) {
   keep_time(now);
   uplinks_.choose(!followers_.empty(), has_joined_, outbox_);
-  const bool is_served = has_own_member_ || uplinks_.best_reach() != Reach::kNone;
+  const bool is_served = this->is_served();
   if (!has_joined_ && is_served && watched_.heard() >= at_first_word_)
     output_.has_joined = has_joined_ = true;
   // Founders with blank disks wait for a caller that has a job save, so one must call them.
@@ -156,6 +211,7 @@ StoreAccess::Output StoreAccess::advance(Time now) {
   if (!has_joined_ && !is_searching_ && needs_search) output_.must_search = is_searching_ = true;
   is_lost_ = unserved_.held(now_, has_joined_ && !is_served) > kLostAfter;
 
+  if (!notices_.empty()) has_own_member_ ? store_notices() : pass_on_notices();
   send_calls();
   uplinks_.keep_in_touch(watched_.heard(), outbox_);
   followers_.tell(standing(), uplinks_.keepers(), outbox_);
@@ -173,8 +229,10 @@ StoreAccess::Output StoreAccess::advance(Time now) {
   }
 
   rest_ = uplinks_.next_turn(watched_.heard()) - now_;
-  if (owes_news() || !is_served) rest_ = std::min(rest_, kRepeatAfter / 2);
-  if (!calls_.empty()) rest_ = std::min(rest_, kTurnWithCalls);
+  if (owes_news()) rest_ = std::min(rest_, followers_.next_turn() - now_);
+  if (!is_served) rest_ = std::min(rest_, kRepeatAfter / 2);
+  if (!calls_.empty() || !notices_.empty() || now_ < stores_notices_until_)
+    rest_ = std::min(rest_, kTurnWithCalls);
   return std::exchange(output_, {});
 }
 

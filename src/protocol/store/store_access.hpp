@@ -9,6 +9,7 @@
 #include "model/lane.hpp"
 #include "protocol/store/calls.hpp"
 #include "protocol/store/followers.hpp"
+#include "protocol/store/notices.hpp"
 #include "protocol/store/uplinks.hpp"
 
 namespace polder::store {
@@ -45,6 +46,7 @@ class StoreAccess {
   void transact(Transaction transaction, std::function<void(bool applied)> answered, Time now);
   void list(const std::string& prefix, std::function<void(std::vector<StoreEntry>)> listed,
             Time now);
+  void announce(Values values);
 
   // Once the agent searches for itself, this joins only the store that it is told to try, where 0
   // gives up on the last. After it has joined, that call brings it new keepers.
@@ -76,8 +78,11 @@ class StoreAccess {
   void keep_time(Time now);
   void hear(Letter& letter);
   void settle(Reply reply);
+  bool is_served() const;
   Standing standing() const;
   void send_calls();
+  void pass_on_notices();
+  void store_notices();
 
   Options options_;
   Time real_now_;
@@ -95,9 +100,12 @@ class StoreAccess {
   Revision delivered_{};
 
   WatchedKeys watched_;
+  WatchedKeys offers_;  // on a keeper, which tells no follower of them
   Uplinks uplinks_{options_.address, now_};
   Followers followers_{now_, watched_};
   Calls calls_{options_.id, now_};
+  Notices notices_{now_, watched_};
+  Time stores_notices_until_;  // a batch of them is under way
   Outbox outbox_;
   Output output_;
 };

@@ -92,6 +92,8 @@ struct News {
   POLDER_FIELDS(standing, after, up_to, newest, changes, keepers)
 };
 
+using Values = std::map<std::string, std::string>;  // by key
+
 // It goes to an address, not to a machine, since a host list has no ids.
 struct Letter {
   std::string from;
@@ -101,7 +103,8 @@ struct Letter {
   std::optional<News> news;
   std::vector<Call> calls;
   std::vector<Reply> replies;
-  POLDER_FIELDS(from, store, follow, stops_following, news, calls, replies)
+  Values notices;
+  POLDER_FIELDS(from, store, follow, stops_following, news, calls, replies, notices)
 };
 
 // All that a machine has to say in one turn, by address.

@@ -13,6 +13,15 @@ bool WatchedKeys::rule_out(const Transaction& transaction) const {
   });
 }
 
+std::vector<StoreEntry> WatchedKeys::list(const std::string& prefix) const {
+  std::vector<StoreEntry> found;
+  for (auto at = revisions_.lower_bound(prefix);
+       at != revisions_.end() && at->first.starts_with(prefix); ++at) {
+    found.push_back(entries_.at({at->second, at->first}));
+  }
+  return found;
+}
+
 void WatchedKeys::take(News news) {
   if (news.after > heard_ || news.up_to <= heard_) return;
   for (auto& [entry, revision] : news.changes) {

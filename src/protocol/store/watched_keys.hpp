@@ -10,6 +10,7 @@ class WatchedKeys {
   // Every change up to here is in the copy, or has been superseded.
   Revision heard() const { return heard_; }
   bool contains(const std::string& key) const { return revisions_.contains(key); }
+  std::vector<StoreEntry> list(const std::string& prefix) const;
 
   // Whether it is certain to be refused, since the versions of watched keys only grow.
   bool rule_out(const Transaction& transaction) const;

@@ -17,11 +17,11 @@ const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
 const std::string kProgress = std::string(kWatchedPrefix) + "copied/";
 const std::string kWritten = "written/";
 
-// All machines read the same files at the start. Each waits at random, so that most hear of a file
-// before they would tell. Short waits are rare: the share that has told grows exponentially, from
-// about one machine, and doubles in this time.
+// After a resume all machines have the same long ledger to tell. Each waits at random, so that most
+// hear of it before they would tell. Short waits are rare: the share that has told grows
+// exponentially, from about one machine, and doubles in this time.
 constexpr Duration kDoublingTime = 5ms;
-constexpr std::size_t kSmallBatch = 512;  // records and parts. That time grows with a larger one
+constexpr std::size_t kSmallBatch = 512;  // records and parts. That time is for each so many
 constexpr Duration kRetry = 1s;
 constexpr int kDelaysBeforeATakeover = 200;
 
@@ -48,6 +48,12 @@ std::uint64_t digest_of_news(Ledger records) {
   return digest_of_text(encode(records).header);
 }
 
+// So it needs no other record, and many machines are likely to have the same.
+bool is_of_one_file(const Record& record) {
+  return record.parts.empty() &&
+         (record.kind == Record::Kind::kData || record.kind == Record::Kind::kCode);
+}
+
 Ledger first_batch_of(const Ledger& records) {
   Ledger batch;
   std::size_t room = kMostParts;
@@ -63,6 +69,10 @@ Ledger first_batch_of(const Ledger& records) {
 
 bool holds_records(const StoreEntry& entry) { return entry.key.starts_with(kRecords); }
 
+std::string_view records_in(const StoreEntry& entry) {
+  return std::string_view(entry.value).substr(0, entry.value.size() - sizeof(std::uint64_t));
+}
+
 bool tells_of_progress(const StoreEntry& entry) { return entry.key.starts_with(kProgress); }
 
 Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines)
@@ -70,7 +80,8 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
       contents_(contents),
       timer_(loop),
       longest_delay_(kDoublingTime * std::bit_width(machines / 2)),
-      earliness_(std::log(machines + 1)) {}
+      earliness_(std::log(machines + 1)),
+      signature_(encode(std::uint64_t{random_()}).header) {}
 
 void Publisher::add(const Ledger& news) {
   if (news.empty()) return;
@@ -91,40 +102,48 @@ void Publisher::hurry() {
   if (std::exchange(collects_until_, {})) send_after({});
 }
 
-// After a resume, all machines have the same long ledger to tell.
 Duration Publisher::wait_for_others() {
   const std::size_t size = std::min(size_of(unheard_), kMostParts);
-  return share_of(longest_delay_ * (1 + size / kSmallBatch));
+  return share_of(longest_delay_ * (size / kSmallBatch));
 }
 
 Duration Publisher::share_of(Duration longest) {
   return std::chrono::duration_cast<Duration>(std::max(1 - earliness_(random_), 0.0) * longest);
 }
 
-void Publisher::hear(const Ledger& records) {
-  batches_heard_.insert(digest_of_news(records));
-  const std::size_t asked_before = has_room_.size();
+void Publisher::hear(const StoreEntry& entry, const Ledger& records) {
+  notices_heard_.insert(std::stoull(entry.key.substr(kRecords.size()), nullptr, 16));
+  Ledger concerned;
   for (const auto& [name, record] : records) {
-    if (record.size == 0 || record.kind == Record::Kind::kListing) continue;
-    if (has_room_.contains(record.digest)) continue;
+    hear_of_copy(name, record, entry.value.ends_with(signature_));
+    concerned.insert(unheard_.extract(name));
+  }
+  for (auto& [name, record] : concerned) {
+    if (copies_.contains(record.digest) && !copy_with_room(record)) record.copied = false;
+  }
+  const std::size_t before = size_of(concerned);
+  subtract(concerned, records);
+  has_moved_ = has_moved_ || size_of(concerned) < before;
+  unheard_.merge(concerned);
+  const bool was_the_last = notices_.erase(entry.key) > 0 && notices_.empty();
+  if (is_settled()) notices_.clear();
+  if (was_the_last) send_after(wait_for_others());
+}
+
+void Publisher::hear_of_copy(const std::string& name, const Record& record, bool is_from_here) {
+  if (record.size == 0 || record.kind == Record::Kind::kListing) return;
+  const auto [found, is_first] = copies_.try_emplace(record.digest);
+  Copy& copy = found->second;
+  if (is_first) {
     asked_bytes_ += record.size - 1;
-    const bool fits =
-        asked_bytes_ <= Contents::kMostCopiedBytes && has_room_.size() < Contents::kMostCopies;
-    has_room_[record.digest] = fits;
+    copy = {asked_bytes_ <= Contents::kMostCopiedBytes && copies_.size() <= Contents::kMostCopies,
+            is_from_here};
+    if (copy.has_room) put_off_takeover();
+    if (copy.has_room && copy.is_own) send_after({});
   }
-  for (auto& [name, record] : unheard_) {
-    if (has_room_.contains(record.digest) && !has_room_for(record)) record.copied = false;
-  }
-  const std::size_t before = size_of(unheard_);
-  subtract(unheard_, records);
-  if (const std::size_t left = size_of(unheard_); left < before) {
-    has_moved_ = true;
-    if (left >= kSmallBatch && !was_first_) send_after(wait_for_others());
-  }
-  if (has_room_.size() == asked_before) return;
-  put_off_takeover();
-  const auto is_own = [&](const auto& one) { return own_copies_.contains(one.second.digest); };
-  if (std::ranges::any_of(records, is_own)) send_after({});
+  copy.names.insert(name);
+  // This machine may know the same content by another name.
+  if (record.copied && !std::exchange(copy.is_stored, true) && notices_.empty()) send_after({});
 }
 
 void Publisher::hear_of_progress(const StoreEntry& entry) {
@@ -137,13 +156,10 @@ void Publisher::put_off_takeover() {
   takes_over_ = Time::clock::now() + kRetry + share_of(kDelaysBeforeATakeover * longest_delay_);
 }
 
-bool Publisher::is_anothers(const Record& record) const {
-  return has_room_for(record) && !own_copies_.contains(record.digest);
-}
-
-bool Publisher::has_room_for(const Record& record) const {
-  const auto found = has_room_.find(record.digest);
-  return record.copied && found != has_room_.end() && found->second;
+const Publisher::Copy* Publisher::copy_with_room(const Record& record) const {
+  const auto found = copies_.find(record.digest);
+  return record.copied && found != copies_.end() && found->second.has_room ? &found->second
+                                                                           : nullptr;
 }
 
 void Publisher::send_after(Duration delay) {
@@ -158,30 +174,45 @@ void Publisher::send() {
   send_after(kRetry);
   const bool defers = Time::clock::now() < takes_over_;
   if (send_copies(defers)) return;
-  Ledger batch = first_batch_of(unheard_);
-  std::erase_if(batch, [&](const auto& one) { return defers && is_anothers(one.second); });
-  if (batch.empty()) return;
-  Ledger written;
-  std::vector<std::uint64_t> asked;
-  for (auto& [name, record] : batch) {
-    if (record.copied && !has_room_.contains(record.digest)) asked.push_back(record.digest);
-    record.copied = has_room_for(record);
-    if (record.written) written[name].written = true;
-  }
-  // A repeat has the same key, and so has the same news from another machine. Each put goes to all
-  // machines, so a slow store would otherwise get more to do than it does.
-  const std::string value = encode(batch).header;
-  const std::uint64_t digest = digest_of_news(batch);
-  const std::string key = fmt::format("{:016x}-{}", digest, batches_heard_.count(digest));
-  Transaction transaction{.expect = {{kRecords + key, 0}}, .put = {{kRecords + key, value}}};
-  if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;
-  store_.transact(transaction, [this, asked](bool applied) {
-    was_first_ = applied;
-    if (applied) own_copies_.insert(asked.begin(), asked.end());
-    const bool has_heard = applied && !asked.empty() && has_room_.contains(asked.front());
-    const Duration rest = applied ? longest_delay_ : wait_for_others();
-    send_after(has_heard ? Duration() : std::max<Duration>(rest, 20ms));
+  if (notices_.empty()) draw_up_notices(defers);
+  if (notices_.empty()) return;
+  if (!written_) return store_.announce(notices_);
+  store_.transact(*written_, [this, sent = written_](bool) {
+    if (written_ == sent) written_.reset();
+    send_after({});
   });
+}
+
+void Publisher::draw_up_notices(bool defers) {
+  Ledger batch = first_batch_of(unheard_);
+  // Whoever has heard of a small folder takes any file without a record for a new one.
+  const bool is_whole =
+      std::ranges::any_of(batch, [](const auto& one) { return one.second.is_folder(); });
+  Ledger rest;
+  Ledger written;
+  for (auto& [name, record] : batch) {
+    const Copy* copy = copy_with_room(record);
+    const bool is_anothers = defers && copy != nullptr && !copy->is_own && !copy->is_stored;
+    if (is_anothers && copy->names.contains(name)) continue;
+    record.copied = copy != nullptr && !is_anothers;
+    if (record.written) written[name].written = true;
+    if (is_of_one_file(record) && !is_whole) {
+      add_notice({{name, std::move(record)}});
+    } else {
+      rest[name] = std::move(record);
+    }
+  }
+  if (!rest.empty()) add_notice(rest);
+  written_.reset();
+  if (written.empty()) return;
+  const std::string key = fmt::format("{}{:016x}", kWritten, digest_of_news(written));
+  written_ = {.expect = {{key, 0}}, .put = {{key, encode(written).header}}};
+}
+
+void Publisher::add_notice(const Ledger& records) {
+  const std::uint64_t digest = digest_of_news(records);
+  notices_[fmt::format("{}{:016x}-{}", kRecords, digest, notices_heard_.count(digest))] =
+      encode(records).header + signature_;
 }
 
 // False if the store has them all.
@@ -191,7 +222,8 @@ bool Publisher::send_copies(bool defers) {
   std::size_t bytes = 0;
   const auto has_room = [&] { return bytes < kChunkBytes && transaction.put.size() < kMostKeys; };
   for (const auto& [name, record] : unheard_) {
-    if (!has_room_for(record) || !has_room() || (defers && is_anothers(record))) continue;
+    const Copy* copy = copy_with_room(record);
+    if (copy == nullptr || copy->is_stored || !has_room() || (defers && !copy->is_own)) continue;
     const std::size_t size = stamp_of(contents_.path_of_copy(record.digest)).value().size;
     for (std::size_t at = 0; at <= size && has_room(); at += kChunkBytes) {
       const std::string key = fmt::format("{}{:010}", prefix_of_copy(record.digest), at);
@@ -217,7 +249,7 @@ bool Publisher::send_copies(bool defers) {
     has_moved_ = true;
     // Of the machines that have taken over, only one goes on.
     if (!applied) put_off_takeover();
-    if (applied) own_copies_.insert(digests.begin(), digests.end());
+    for (const std::uint64_t digest : digests) copies_.at(digest).is_own |= applied;
     send_after({});
   });
   return true;

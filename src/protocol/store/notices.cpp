@@ -1,0 +1,41 @@
+#include "protocol/store/notices.hpp"
+
+#include "protocol/timer.hpp"
+
+namespace polder::store {
+namespace {
+
+constexpr std::size_t kEnoughBytes = 512 << 10;
+constexpr Duration kRestAfterABatch = 25ms;
+constexpr Duration kLeastGapOfRepeats = 500ms;
+
+}  // namespace
+
+Values Notices::take_batch() {
+  Values batch;
+  if (now_ < pace_.next()) return batch;
+  for (std::size_t bytes = 0; bytes < kEnoughBytes && !waiting_.empty();) {
+    auto next = waiting_.extract(waiting_.begin());
+    if (watched_.contains(next.key())) continue;
+    bytes += next.key().size() + next.mapped().size();
+    batch.insert(std::move(next));
+  }
+  if (!batch.empty()) pace_.spend(now_, kRestAfterABatch);
+  return batch;
+}
+
+Values Notices::take_batch_to_pass_on() {
+  if (now_ < pace_.next()) return {};
+  std::erase_if(passed_on_, [&](const auto& one) { return watched_.contains(one.first); });
+  for (const auto& [key, time] : passed_on_) {
+    if (now_ < time + kLeastGapOfRepeats) waiting_.erase(key);
+  }
+  Values batch = take_batch();
+  bool has_a_repeat = false;
+  for (const auto& [key, value] : batch)
+    has_a_repeat |= !passed_on_.insert_or_assign(key, now_).second;
+  if (has_a_repeat) ++repeats_;
+  return batch;
+}
+
+}  // namespace polder::store

@@ -4,15 +4,15 @@
 // width, the planes of all blocks, and padding.
 #include "model/squeeze.hpp"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 #include "model/record_code.hpp"
+#include "model/wide_vectors.hpp"
 
 namespace polder {
 namespace {
@@ -45,16 +45,29 @@ constexpr auto kMasks = [] {
   return masks;
 }();
 
-// Each lane is a square of 8 by 8 bits.
-__m128i transposed(__m128i squares) {
-  const auto swap = [&](int distance, std::int64_t mask) {
-    const __m128i differing = (squares ^ _mm_srli_epi64(squares, distance)) & _mm_set1_epi64x(mask);
-    squares ^= differing ^ _mm_slli_epi64(differing, distance);
+constexpr std::size_t kVectorBytes = 32;
+using Squares [[gnu::vector_size(kVectorBytes)]] = std::uint64_t;  // of 8 by 8 bits
+using Octets [[gnu::vector_size(kVectorBytes)]] = std::uint8_t;
+
+void transpose(Squares& squares) {
+  const auto swap = [&](int distance, std::uint64_t mask) {
+    const Squares differing = (squares ^ squares >> distance) & mask;
+    squares ^= differing ^ differing << distance;
   };
   swap(7, 0x00aa00aa00aa00aa);
   swap(14, 0x0000cccc0000cccc);
   swap(28, 0x00000000f0f0f0f0);
-  return squares;
+}
+
+// Brings together the bytes that are so far apart.
+template <std::size_t kStride>
+void gather_every(Squares& bytes) {
+  constexpr std::size_t kRun = kVectorBytes / kStride;
+  [&]<std::size_t... kAt>(std::index_sequence<kAt...>) {
+    bytes = Squares(__builtin_shufflevector(Octets(bytes), Octets(bytes),
+                                            kAt % kRun * kStride + kAt / kRun...));
+  }
+  (std::make_index_sequence<kVectorBytes>());
 }
 
 template <class Word>
@@ -63,75 +76,79 @@ class Block {
   static constexpr std::size_t kBytes = kWordsInBlock * sizeof(Word);
 
   // The errors are differences of that order, with the sign in the lowest bit.
-  static Block errors_at(const std::byte* words, std::size_t order) {
-    Block block;
-    for (Vector& errors : block.vectors_) {
+  void set_to_errors_at(const std::byte* words, std::size_t order) {
+    for (Squares& vector : vectors_) {
       const auto back = [&](std::size_t count) {
-        return load_unaligned<Vector>(words - count * sizeof(Word));
+        return reinterpret_cast<const Unaligned*>(words - count * sizeof(Word));
       };
-      errors = order == 1   ? back(0) - back(1)
-               : order == 2 ? back(0) + back(2) - 2 * back(1)
-                            : back(0) - back(3) + 3 * (back(2) - back(1));
-      errors = (errors << 1) ^ -(errors >> (kBytes - 1));
-      words += sizeof(Vector);
+      const Words errors =
+          order == 1   ? back(0)->words - back(1)->words
+          : order == 2 ? back(0)->words + back(2)->words - 2 * back(1)->words
+                       : back(0)->words - back(3)->words + 3 * (back(2)->words - back(1)->words);
+      vector = Squares((errors << 1) ^ -(errors >> (kBytes - 1)));
+      words += kVectorBytes;
     }
-    return block;
   }
 
-  static Block from_planes(const std::byte* planes, std::size_t width) {
-    Block block;
+  void read_planes(const std::byte* planes, std::size_t width) {
+    const auto* masks = reinterpret_cast<const Unaligned*>(&kMasks[kPaddingBytes - width]);
     for (std::size_t at = 0; at < kVectors; ++at) {
-      const auto mask = load_unaligned<__m128i>(std::as_bytes(std::span(kMasks)).data() +
-                                                kPaddingBytes - width + at * sizeof(Vector));
-      const __m128i kept = load_unaligned<__m128i>(planes + at * sizeof(Vector)) & mask;
-      block.vectors_[at] = Vector(transposed(kept));
+      vectors_[at] =
+          Squares(reinterpret_cast<const Unaligned*>(planes)[at].words & masks[at].words);
+      transpose(vectors_[at]);
+      gather_every<kWordsInBlock>(vectors_[at]);
     }
-    block.gather_every(kWordsInBlock);
-    for (Vector& errors : block.vectors_) errors = (errors >> 1) ^ -(errors & 1);
-    return block;
+    if constexpr (kVectors == 2) {
+      const auto low = Halves(vectors_[0]);
+      const auto high = Halves(vectors_[1]);
+      vectors_[0] = Squares(__builtin_shufflevector(low, high, 0, 8, 1, 9, 2, 10, 3, 11));
+      vectors_[1] = Squares(__builtin_shufflevector(low, high, 4, 12, 5, 13, 6, 14, 7, 15));
+    }
+    for (Squares& vector : vectors_) vector = Squares((Words(vector) >> 1) ^ -(Words(vector) & 1));
   }
 
   std::size_t width() const {
-    Vector any{};
-    for (const Vector& errors : vectors_) any |= errors;
-    std::uint64_t bits = __m128i(any)[0] | __m128i(any)[1];
+    const Squares any = vectors_[0] | vectors_[kVectors - 1];
+    const auto pair =
+        __builtin_shufflevector(any, any, 0, 1) | __builtin_shufflevector(any, any, 2, 3);
+    std::uint64_t bits = pair[0] | pair[1];
     if constexpr (sizeof(Word) < sizeof bits) bits = static_cast<Word>(bits | bits >> kBytes);
     return std::bit_width(bits);
   }
 
   void write_planes(std::byte* out) {
-    gather_every(sizeof(Word));
-    for (const Vector& squares : vectors_) {
-      _mm_storeu_si128(reinterpret_cast<__m128i*>(out), transposed(__m128i(squares)));
-      out += sizeof(Vector);
+    if constexpr (kVectors == 2) {
+      const auto first = Halves(vectors_[0]);
+      const auto second = Halves(vectors_[1]);
+      vectors_[0] = Squares(__builtin_shufflevector(first, second, 0, 2, 4, 6, 8, 10, 12, 14));
+      vectors_[1] = Squares(__builtin_shufflevector(first, second, 1, 3, 5, 7, 9, 11, 13, 15));
     }
+    for (std::size_t at = 0; at < kVectors; ++at) {
+      gather_every<sizeof(std::uint32_t)>(vectors_[at]);
+      transpose(vectors_[at]);
+    }
+    write(out);
   }
 
-  Word operator[](std::size_t at) const { return vectors_[at / kLanes][at % kLanes]; }
+  void write(std::byte* out) const {
+    for (std::size_t at = 0; at < kVectors; ++at)
+      reinterpret_cast<Unaligned*>(out)[at].words = Words(vectors_[at]);
+  }
 
  private:
-  using Vector [[gnu::vector_size(sizeof(__m128i))]] = Word;
-  static constexpr std::size_t kLanes = sizeof(__m128i) / sizeof(Word);
-  static constexpr std::size_t kVectors = kWordsInBlock / kLanes;
+  using Words [[gnu::vector_size(kVectorBytes)]] = Word;
+  struct [[gnu::packed, gnu::may_alias]] Unaligned {
+    Words words;
+  };
+  using Halves [[gnu::vector_size(kVectorBytes)]] = std::uint32_t;  // of long words
+  static constexpr std::size_t kVectors = kBytes / kVectorBytes;
 
-  // Brings together the bytes that are so far apart, by interleaving the block's two halves.
-  void gather_every(std::size_t stride) {
-    for (; stride < kBytes; stride *= 2) {
-      const Block old = *this;
-      for (std::size_t at = 0; at < kVectors / 2; ++at) {
-        const auto first = __m128i(old.vectors_[at]);
-        const auto second = __m128i(old.vectors_[at + kVectors / 2]);
-        vectors_[2 * at] = Vector(_mm_unpacklo_epi8(first, second));
-        vectors_[2 * at + 1] = Vector(_mm_unpackhi_epi8(first, second));
-      }
-    }
-  }
-
-  Vector vectors_[kVectors];  // NOLINT(*-avoid-c-arrays): a template would drop the attribute
+  Squares vectors_[kVectors]{};  // NOLINT(*-avoid-c-arrays): a template would drop the attribute
 };
 
 auto with_word(Grain grain, auto task) {
-  return grain.word_bytes == 4 ? task(std::uint32_t{}) : task(std::uint64_t{});
+  return with_wide_vectors(
+      [&] { return grain.word_bytes == 4 ? task(std::uint32_t{}) : task(std::uint64_t{}); });
 }
 
 // The samples are unevenly spaced, so that they do not keep in step with an array's rows.
@@ -142,9 +159,10 @@ std::size_t estimate_size(Bytes plain, Grain grain) {
   with_word(grain, [&]<class Word>(Word) {
     for (std::uint32_t sample = 1; sample <= kSamples; ++sample) {
       const std::size_t block = blocks * (sample * kGoldenRatio) >> 32;
-      widths += Block<Word>::errors_at(&plain[grain.head_bytes() + block * Block<Word>::kBytes],
-                                       grain.order)
-                    .width();
+      Block<Word> errors;
+      errors.set_to_errors_at(&plain[grain.head_bytes() + block * Block<Word>::kBytes],
+                              grain.order);
+      widths += errors.width();
     }
   });
   return grain.fixed_bytes(plain.size()) + widths * blocks / kSamples;
@@ -173,7 +191,8 @@ template <class Word>
 std::byte* squeeze_blocks(const std::byte* words, std::size_t order, std::span<std::byte> widths) {
   std::byte* planes = widths.data() + widths.size();
   for (std::byte& width : widths) {
-    Block<Word> block = Block<Word>::errors_at(words, order);
+    Block<Word> block;
+    block.set_to_errors_at(words, order);
     const std::size_t bits = block.width();
     width = static_cast<std::byte>(bits);
     if (bits > 0) block.write_planes(planes);
@@ -192,16 +211,20 @@ void expand_blocks(Bytes widths, std::byte* words) {
   Word slope = word - back(2);
   Word bend = slope - (back(2) - back(3));
   const std::byte* planes = widths.data() + widths.size();
+  std::byte* end = words;
   for (const std::byte width : widths) {
     const auto bits = std::to_integer<std::size_t>(width);
-    const Block<Word> errors = bits > 0 ? Block<Word>::from_planes(planes, bits) : Block<Word>{};
+    Block<Word> errors;
+    if (bits > 0) errors.read_planes(planes, bits);
     planes += bits;
-    for (std::size_t at = 0; at < kWordsInBlock; ++at, words += sizeof word) {
-      bend = errors[at] + (kOrder == 3 ? bend : 0);
-      slope = bend + (kOrder >= 2 ? slope : 0);
-      word += slope;
-      std::memcpy(words, &word, sizeof word);
-    }
+    errors.write(std::exchange(end, end + Block<Word>::kBytes));
+  }
+#pragma GCC unroll 8
+  for (; words < end; words += sizeof word) {
+    bend = load_unaligned<Word>(words) + (kOrder == 3 ? bend : 0);
+    slope = bend + (kOrder >= 2 ? slope : 0);
+    word += slope;
+    std::memcpy(words, &word, sizeof word);
   }
 }
 
@@ -264,10 +287,11 @@ void expand(Bytes squeezed, std::span<std::byte> plain) {
   copy_bytes(head, plain.data());
   copy_bytes(tail, plain.last(tail.size()).data());
   with_word(grain, [&]<class Word>(Word) {
-    constexpr std::array kByOrder{expand_blocks<Word, 1>, expand_blocks<Word, 2>,
-                                  expand_blocks<Word, 3>};
-    kByOrder.at(grain.order - 1)(widths_in(squeezed, grain, plain.size()),
-                                 plain.data() + head.size());
+    const Bytes widths = widths_in(squeezed, grain, plain.size());
+    std::byte* const words = plain.data() + head.size();
+    if (grain.order == 1) expand_blocks<Word, 1>(widths, words);
+    if (grain.order == 2) expand_blocks<Word, 2>(widths, words);
+    if (grain.order == 3) expand_blocks<Word, 3>(widths, words);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/squeeze.hpp"
+#include "model/wide_vectors.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -116,6 +117,26 @@ void with_words(const ChunkShape& shape, std::span<std::byte> cells, auto task) 
   if (shape.element_bytes == 8) task(words_in<std::uint64_t>(cells));
 }
 
+// Turns the values into small integers, and returns the unit that floats were counted in.
+Exponent flatten(const ChunkShape& shape, std::span<std::byte> cells) {
+  const Exponent exponent = shape.element_bytes == sizeof(float)
+                                ? common_unit(words_in<std::uint32_t>(cells))
+                                : kNotScaled;
+  if (exponent != kNotScaled) {
+    const float scale = std::ldexp(1.0F, -exponent);
+    for (std::uint32_t& word : words_in<std::uint32_t>(cells)) word = to_integer(word, scale);
+  }
+  with_words(shape, cells, [&](auto words) { take_differences(shape, words); });
+  return exponent;
+}
+
+void unflatten(const ChunkShape& shape, std::span<std::byte> cells, Exponent exponent) {
+  with_words(shape, cells, [&](auto words) { undo_differences(shape, words); });
+  if (exponent == kNotScaled) return;
+  const float unit = std::ldexp(1.0F, exponent);
+  for (std::uint32_t& word : words_in<std::uint32_t>(cells)) word = to_float(word, unit);
+}
+
 void append(std::vector<std::byte>& form, Bytes bytes) {
   form.insert(form.end(), bytes.begin(), bytes.end());
 }
@@ -136,16 +157,8 @@ bool is_all_zeros(Bytes bytes) {
 
 void encode_chunk(const ChunkShape& shape, std::span<std::byte> cells,
                   std::vector<std::byte>& form) {
-  Exponent exponent = kNotScaled;
-  if (!is_all_zeros(cells)) {
-    if (shape.element_bytes == sizeof(float))
-      exponent = common_unit(words_in<std::uint32_t>(cells));
-    if (exponent != kNotScaled) {
-      const float scale = std::ldexp(1.0F, -exponent);
-      for (std::uint32_t& word : words_in<std::uint32_t>(cells)) word = to_integer(word, scale);
-    }
-    with_words(shape, cells, [&](auto words) { take_differences(shape, words); });
-  }
+  const Exponent exponent =
+      is_all_zeros(cells) ? kNotScaled : with_wide_vectors([&] { return flatten(shape, cells); });
   form = {static_cast<std::byte>(exponent)};
   for (; !cells.empty(); cells = cells.subspan(shape.buffer_bytes())) {
     const Bytes plain = cells.first(shape.buffer_bytes());
@@ -181,11 +194,7 @@ void decode_chunk(const ChunkShape& shape, Bytes form, std::span<std::byte> cell
       expand(bytes, plain);
     }
   }
-  if (!has_values) return;
-  with_words(shape, cells, [&](auto words) { undo_differences(shape, words); });
-  if (exponent == kNotScaled) return;
-  const float unit = std::ldexp(1.0F, exponent);
-  for (std::uint32_t& word : words_in<std::uint32_t>(cells)) word = to_float(word, unit);
+  if (has_values) with_wide_vectors([&] { unflatten(shape, cells, exponent); });
 }
 
 }  // namespace polder::stencil

@@ -198,7 +198,6 @@ class Stencil : public core::Stencil,
       if (owner() && std::exchange(has_new_rules, false)) owner()->begin_advance(rules);
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
-        packer_ = {};  // which holds the last save
         const Outlook outlook = outlook_from(course, at.number, call.reach, may_run_on(rules));
         const CellOwner::Stint stint{
             at.step,           wider_rules ? *wider_rules : rules, grid, legs, outlook.prospects,
@@ -469,7 +468,7 @@ class Stencil : public core::Stencil,
     if (arrays_.contains(field)) worker_.will_change(arrays_.at(field));
   };
   std::optional<ViewSnapshot> stand_in_;  // on the way back in
-  Packer packer_;
+  Packer packer_;  // keeps its memory, or each save and keep() would fault that in again
   std::string saved_header_;
   std::string saved_teams_;
 };

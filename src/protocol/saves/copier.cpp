@@ -72,7 +72,7 @@ std::optional<Frame> Copier::receive(const Contact& from, Offer offer, Urgency u
   transfer = {.source = from,
               .offer = std::move(offer),
               .urgency = urgency,
-              .copy_window = CopyWindow(urgency),
+              .copy_window = CopyWindow(urgency, context_.decisions.has_stencil),
               .pieces = std::move(transfer.pieces),
               .moved = context_.now};
   return proceed(transfer);

@@ -18,7 +18,7 @@ class CopyWindow {
     std::size_t most;
   };
 
-  explicit CopyWindow(Urgency urgency = Urgency::kBackground);
+  explicit CopyWindow(Urgency urgency = Urgency::kBackground, bool has_stencil = false);
 
   std::size_t window() const { return window_; }
   std::size_t reply() const;  // pieces to ask for in one go
@@ -27,6 +27,7 @@ class CopyWindow {
 
  private:
   Bounds bounds_;
+  Duration most_queueing_;
   std::size_t window_;
   Duration least_latency_ = Duration::max();
 };

@@ -228,9 +228,13 @@ bool JobLeader::is_line_out_of_reach() const {
 void JobLeader::name_line(const Progress& own) {
   if (has_saved_for_the_stop()) return;
   const bool fixed = context_.save_interval(kJobLevel) > 0;
-  const bool hurry = stop_after_ || lacks_a_file() || !all_pods([](const Summary::Standing& pod) {
-                       return !pod.wants_line && !pod.condition.pressed;
-                     });
+  // A pod that has yet to trim its logs to the last line would otherwise get a second at once.
+  const auto wants_line = [floor = pod_summaries_.floor(kJobLevel)](const Summary& pod) {
+    const Condition& logs = pod.standing.condition;
+    return pod.standing.wants_line || logs.full || (logs.pressed && pod.floors.front() >= floor);
+  };
+  const bool hurry =
+      stop_after_ || lacks_a_file() || std::ranges::any_of(pod_summaries_.summaries(), wants_line);
   const Superstep named = decisions_.next_line.superstep;
   if (named > decisions_.committed) line_took_ = context_.now - named_;
   // The job stands still for a full log, so the very next superstep cannot be missed for long.

@@ -148,6 +148,8 @@ void PodLeader::count_saves() {
                              {{"superstep", index(superstep)},
                               {"job_superstep", index(saved[kJobLevel].superstep)},
                               {"stall_us", member_reports_.burden().stall / 1us},
+                              {"bytes", member_reports_.burden().save_bytes},
+                              {"copy_us", scheduler_.timer().last_copy() / 1us},
                               {"cost_us", scheduler_.timer().cost() / 1us}}});
 }
 
@@ -261,6 +263,11 @@ void PodLeader::summarize() {
     for (const Member& machine : machines_)
       floor = std::max(floor, member_reports_.of(machine).floors.at(level));
   }
+  const auto has_trimmed = [&](const Report& report) {
+    return report.floors.front() >= summary.floors.front();
+  };
+  if (context_.settings.protect && !condition.full && !member_reports_.all(has_trimmed))
+    summary.standing.condition.pressed.reset();  // which is then old news
   if (summary.standing.is_protected && !std::exchange(noted_protected_, true)) {
     context_.emit(
         effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});

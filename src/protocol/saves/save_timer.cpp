@@ -52,8 +52,8 @@ void SaveTimer::note_taken(SavePoint point) {
 }
 
 void SaveTimer::note_copied(const Burden& burden) {
-  const Duration took =
-      std::min<Duration>(context_.now - taken_, kMostForAByte * burden.save_bytes);
+  last_copy_ = context_.now - taken_;
+  const Duration took = std::min<Duration>(last_copy_, kMostForAByte * burden.save_bytes);
   costs_.push_back(burden.stall + cost_of_copying(took, context_.settings));
   if (costs_.size() > kCostsKept) costs_.pop_front();
   copying_.reset();

@@ -20,6 +20,9 @@ class SaveTimer {
   std::optional<SavePoint> copying() const { return copying_; }
 
   Duration cost() const;
+  Duration last_copy() const {
+    return last_copy_;
+  }  // from the pod's last part until all had copies
   bool has_long_supersteps(Duration interval) const;  // of the job
   bool is_due(Duration interval, bool do_lines_come) const;
   // Whether the last save, a line, has waited so long for other pods that its log is worth copying.
@@ -31,6 +34,7 @@ class SaveTimer {
   std::deque<Duration> costs_;  // of the last few
   std::optional<SavePoint> copying_;
   Time taken_;
+  Duration last_copy_{};
   Time copied_ = context_.now;
   Superstep job_superstep_{};
   std::uint64_t inner_ = 0;  // the pod's supersteps so far

@@ -78,8 +78,8 @@ void SeatLog::trim(const Orders& orders) {
   for (const Level level : outer_levels_)
     exchange(level).trim(orders.limits.at(index(level)).floor);
   const Round passed = orders.limits.back().floor;
-  const Round saved = orders.standing.base.position.levels.back().passed;
-  in_pod().trim(keeps_pod_rounds() ? std::min(passed, saved) : passed);
+  const Position& base = orders.standing.base.position;
+  in_pod().trim(keeps_pod_rounds() ? std::min(passed, base.levels.back().passed) : passed);
 }
 
 bool SeatLog::admits_delivery(Level level) {

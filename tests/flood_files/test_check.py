@@ -24,7 +24,7 @@ def check(path, *arguments):
 
 
 def steps_in(text):
-    return int(re.search(r"steps +(?:about )?([\d,]+)", text)[1].replace(",", ""))
+    return int(re.findall(r"steps +(?:about )?([\d,]+)", text)[0].replace(",", ""))
 
 
 def test_mistakes_in_keys_rows_and_cells_come_together(folder):

@@ -28,7 +28,7 @@ def test_still_lakes_have_known_probabilities(folder):
     folder.run(
         gauge('"Mill #2, weir"') + "warning_level = 1.1\n", initial_level=1.25, netcdf="true"
     )
-    result = run(*command(folder, LAKES), "--depth", 0.25, "--depth", 1)
+    result = run(*command(folder, LAKES), "--depth", 1, "--depth", 0.25)
     assert result.status == 0, result.stderr
     out = folder.path / "all"
     for depth in 0.25, 1:
@@ -47,6 +47,10 @@ def test_still_lakes_have_known_probabilities(folder):
     assert levels == [max(0.5, GROUND[1, 3]), 1.25, 1.5]
     [warning] = read_table(out / "warnings.csv")
     assert list(warning.values()) == ["0", "Mill #2, weir", "1.1", "0.75"]
+
+    pixels = read_raster(out / "map.png").T.astype(int)
+    in_lowest_class = abs(pixels - (0xFD, 0xE7, 0x9A)).max(axis=2) < 20
+    assert 0 < in_lowest_class.sum() < 2000  # only its key, since no cell has under 25%
 
     # Only the member that has changed runs again.
     result = run(*command(folder, LAKES.replace(",", ";").replace("1.5", "1,75")))

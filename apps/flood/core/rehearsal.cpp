@@ -18,22 +18,36 @@ bool has_too_many_pixels(const RainGrid& rain) {
   return std::abs(last.row - first.row) + std::abs(last.column - first.column) > kMostAcross;
 }
 
+// A run steps those too, since water may reach them before it looks again. A row is counted once
+// all rows near it have been seen.
+double cells_near_water(const CoarseProblem& coarse, const Plane<const float>& depth) {
+  constexpr Index kNearCells = 56;
+  const Index near = kNearCells / coarse.side;
+  const Problem& problem = coarse.problem;
+  std::vector<Index> last_near(problem.columns + 2 * near, -1);
+  Index patches = 0;
+  for (Index row = 0; row < problem.rows + near; ++row) {
+    for (Index column = 0; row < problem.rows && column < problem.columns; ++column) {
+      if (*depth.at(row, column) >= problem.dry_depth)
+        std::fill_n(&last_near[column], 2 * near + 1, row + near);
+    }
+    if (row < near) continue;
+    patches += std::count_if(last_near.begin() + near, last_near.end() - near,
+                             [&](Index last) { return last >= row - near; });
+  }
+  return static_cast<double>(patches * coarse.side * coarse.side);
+}
+
 // A patch's water is deepest over its lowest cell, but a film does not fill what lies below it.
 Rehearsal::Span look_at(const CoarseProblem& coarse, const GroundView& ground,
                         const WaterView& water) {
   constexpr float kMostDeepening = 3;
   constexpr float kFastestOverMean = 1.6F;  // of the currents in a patch
-  constexpr Index kNear = 14;               // cells, which are at most two patches
-  Rehearsal::Span span;
+  Rehearsal::Span span{.cells_near_water = cells_near_water(coarse, water.depth)};
   const Patch* patch = coarse.patches->data();
   for_each_cell(coarse.problem.grid(), [&](Index row, Index column) {
     const Patch& here = *patch++;
     const float mean = *water.depth.at(row, column);
-    bool is_near = false;
-    for_each_cell(
-        Window{row, column, row + 1, column + 1}.grown(kNear / coarse.side),
-        [&](Index y, Index x) { is_near |= *water.depth.at(y, x) >= coarse.problem.dry_depth; });
-    if (is_near) span.cells_near_water += static_cast<double>(coarse.side * coarse.side);
     if (mean < coarse.problem.dry_depth) return;
     span.wet_cells += static_cast<double>(coarse.side * coarse.side);
     const float depth =
@@ -53,14 +67,16 @@ Rehearsal::Span look_at(const CoarseProblem& coarse, const GroundView& ground,
 
 Workload::Workload(const Problem& problem, const Rehearsal& rehearsal, int cores)
     : span_seconds_(static_cast<float>((problem.duration - problem.start_time) / kSpans)) {
-  // All in steps of a cell that is near water.
-  constexpr double kOfAnyCell = 0.1;
-  constexpr double kOfAnyCore = 5000;
+  // All in steps of a wet cell.
+  constexpr double kOfACellNearWater = 0.3;
+  constexpr double kOfAnyCell = 0.13;
+  constexpr double kOfAnyCore = 500;
   constexpr double kOfACellsResults = 30;
   const auto cells = static_cast<double>(problem.grid().size());
   of_results_ = static_cast<float>(kOfACellsResults * cells);
   std::ranges::transform(rehearsal.spans, rates_.begin(), [&](const Rehearsal::Span& span) {
-    return (span.cells_near_water + kOfAnyCell * cells + kOfAnyCore * cores) /
+    return (span.wet_cells + kOfACellNearWater * span.cells_near_water + kOfAnyCell * cells +
+            kOfAnyCore * cores) /
            step_for(problem, span.speed);
   });
 }

@@ -1,5 +1,6 @@
 #include "ensemble/members.hpp"
 
+#include <regex>
 #include <set>
 
 #include "input/mistakes.hpp"
@@ -43,6 +44,11 @@ std::string value_of(const std::string& cell, char separator) {
   return word == "true" || word == "false" ? word : cell;
 }
 
+bool is_for_people(const std::string& label) {
+  static const std::regex words("(note|remark|comment|description)s?", std::regex::icase);
+  return std::regex_match(label, words);
+}
+
 Member member_in(const TextLine& row, const CutLine& line, const Header& header) {
   if (line.written < header.labels.size()) {
     refuse(row.place,
@@ -65,7 +71,7 @@ Member member_in(const TextLine& row, const CutLine& line, const Header& header)
       refuse(row.place,
              "\"{}\" is in column {}, which has no label. Between commas, write 1.5 and not 1,5.",
              cell, column + 1);
-    } else if (!cell.empty()) {
+    } else if (!cell.empty() && !is_for_people(label)) {
       member.settings.push_back({label, value, fmt::format("{}: {}", row.place, label)});
     }
   }
@@ -74,6 +80,8 @@ Member member_in(const TextLine& row, const CutLine& line, const Header& header)
            "\"{}\" cannot name a member's folder. Give a name with no / and no . in front.",
            member.name);
   }
+  if (lower_case(member.name) == "total" || lower_case(member.name) == "sum")
+    refuse(row.place, "this row seems to add the others up. Delete it, or give it another name.");
   return member;
 }
 

@@ -22,7 +22,7 @@ std::string bytes_text(double bytes) {
 }
 
 std::string memory_line(const Problem& problem) {
-  constexpr int kSavedCopies = 3;  // a machine's own, its partner's, and one that is being taken
+  constexpr int kSavedCopies = 4;  // a machine's own and its partner's, the last and the next
   const int records = 2 + (problem.hazard != Hazard::kNone ? 2 : 0) + problem.records.peak_time +
                       problem.records.time_flooded;
   const int constants =

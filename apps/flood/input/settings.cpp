@@ -53,7 +53,7 @@ void set_in_sections(toml::array& sections, std::string_view kind, Path path,
 }
 
 void set_in(toml::table& table, Path path, const Setting& setting) {
-  const std::string_view key = path[0];
+  const std::string key = lower_case(path[0]);
   if (path.size() == 1 && !setting.value.empty())
     return assign(table, key, setting.value, setting.place);
   if (!table.contains(key)) {

@@ -1,5 +1,6 @@
 #include "output/netcdf_frames.hpp"
 
+#include <cpl_multiproc.h>
 #include <fmt/format.h>
 
 #include "core/parallel.hpp"
@@ -29,6 +30,7 @@ void write_netcdf_frames(const Scenario& scenario, const std::filesystem::path& 
   const NetcdfFile netcdf(scenario, {{kFrameLayer, "Depth", "m"}}, times);
   TiledFile file{path, netcdf.header_room()};
   const std::vector<Window> parts = tiles_of(grid, kPartSide, kPartSide);
+  use_threads(CPLGetNumCPUs());  // of this module. The worker's own have little else to do by now
   write_tiles(times.size() * parts.size(), [&](std::size_t task) {
     const auto frame = static_cast<Index>(task / parts.size());
     Squares squares(parts[task % parts.size()], kNoData);

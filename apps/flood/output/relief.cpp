@@ -54,9 +54,8 @@ Picture paint_relief(const Overview& overview, double cell_size,
     const double height = (patch.bed() - lowest) / std::max(highest - lowest, 1.0);
     Colour colour = kLowland.towards(kUpland, std::sqrt(height));
     double light = std::tanh(slope_to_light(overview, row, column, patch_metres) / steep);
-    if (patch.value > 0) colour = classes.front().colour;
     for (const ColourClass& one : classes) {
-      if (patch.value >= one.from) colour = one.colour;
+      if (patch.value > 0 && patch.value >= one.from) colour = one.colour;
     }
     if (patch.value == Overview::kNormalWater) colour = kNormalWaterColour;
     if (patch.value > 0) light /= 4;

@@ -1,0 +1,47 @@
+# Telling when a forecast will finish
+
+## The problem
+
+A forecaster's trial saw "17 minutes left" with 50 s to go, no progress during loading, and one mistake for each try, each after "rank 0, outside any superstep".
+The time left was the simulated time to come at the mean pace so far. That fails in two ways:
+
+- **A slow start.** Over a deep sea the first period takes steps four times shorter than the later ones, and it stayed in the mean for good.
+- **A flood that spreads.** On `river-town` the first tenth of the simulated time takes 2.8% of the wall time, and the last 13.6%. No look at the past can know that.
+
+## Options
+
+The error in the whole wall time, once a tenth of it has passed, from traces of one run each on three cores:
+
+| | river-town | storm-surge | Merewether | Test 4 | Test 8A | Carlisle | at 5 m | Malpasset at 7 m | 8A at 1 m | daily cycle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the mean pace | -52% | -29% | -31% | -63% | +14% | -38% | -51% | -2% | +25% | -32% |
+| a rehearsal: wet cells, and 0.25 for any cell | -26% | +3% | -42% | -20% | +11% | +22% | +9% | -12% | +5% | -24% |
+| cells within 14 of water, 0.25 for any, 2,000 a core | -23% | -3% | -36% | -30% | +45% | +12% | +9% | -9% | +45% | -14% |
+| **wet cells, 0.3 within 56 of water, 0.13 for any** | +2% | +3% | -19% | -13% | +16% | +19% | +26% | +3% | +12% | +2% |
+
+A rehearsal solves the same problem on patches of at least 7 by 7 cells, which is at most 1/343 of the work: 0.1 to 0.5 s for all of `--check` on the original grids.
+It gives the wet area and the fastest signal at a hundred times. Only the shape of that curve is used. Its scale is the measured pace.
+
+The third row was the best fit to eight small runs, and then missed by -28% to +37% on three larger ones. The last row was fitted to all ten, so its figures flatter it.
+It also matches how the model works: a dry cell within a leg's reach of water is stepped, but cheaply. On three new inputs of 47 to 68 s it gave +16%, +6% and +19% at a tenth,
+and at most 7% from a quarter on. Test 8A stays poor, with -28% at 30%: it has a jet from one cell that no patch can show.
+
+The pace is that of the later half of the run so far. With the last three quarters or more, the first step of a cloudburst stayed in it, and Test 8A was 80 to 100% off.
+
+Not built: fitting the weights during the run, since steps and wet cells rise together early on. And a rehearsal on rank 0's own thread, for which every machine would wait.
+
+## What it costs
+
+Each worker samples at most 8 by 8 cells of a patch, and there are at most about 40,000 patches, so rank 0 gathers about 2 MB once, through the pods' first workers.
+They are in its saves until the rehearsal is done. Its result is an observed value of 408 bytes. Rank 0 could not read the samples by itself, since that would decode every tile of the terrain.
+On `coast` with 1,600 cells a side, a run took 5.77, 5.69 and 5.67 s, against 5.78, 5.61 and 5.51 s before this, the records and the surge.
+
+## The steps of `--check`
+
+With the patches' own currents, the steps came out 5 to 17% too few. A patch's fastest cell is taken to be 1.6 times as fast, which leaves 0 to 13%.
+A patch's bed is halfway between its mean and its lowest cell, so that narrow rivers keep their course. A levee keeps the faces on the lines between the patches' middles, which leaves no gap.
+
+## All mistakes at once
+
+Each key and section is read in an attempt of its own. One that needs the result of a failed attempt, such as the terrain, ends without a word, so no mistake brings others with it.
+Moving the terrain into such an attempt changed the order of the scenario's fingerprint, and shut out the saves of 0.3.0 until `test_saves_of_0_3.py` was run.

@@ -122,11 +122,7 @@ def stop_and_finish(start_job, job, file):
 def test_it_comes_through_crashes_and_a_resume(folder, start_job):
     file = scenario(folder, "whole")
     job = start_slowly(start_job, file)
-    table = forecast(file)[-1] / "structures.csv"
-    wait_until(
-        lambda: table.exists() and any(row["opened"] for row in read_table(table)),
-        "the first breach",
-    )
+    job.wait_for(lambda now: now["progress"] and now["progress"]["now"] > 140, "the first breach")
     crash(job, 0)
     crash(job, 1)
     result = stop_and_finish(start_job, job, file)
@@ -136,6 +132,7 @@ def test_it_comes_through_crashes_and_a_resume(folder, start_job):
     assert int(re.findall(r"steps (\d+)", result.stdout)[0]) < 1200
     rows = read_table(forecast(file)[-1] / "structures.csv")
     assert len({row["structure"] for row in rows if abs(float(row["discharge"])) > 0.1}) == 7
+    assert float(rows[-2]["opened"]) < 140
     balance = read_table(forecast(file)[-1] / "balance.csv")[-1]
     assert float(balance["in_pipes"]) > 100 > 1e4 * abs(float(balance["error"]))
 

@@ -35,6 +35,13 @@ std::vector<double> numbers_of(const Kept& kept) {
   return all;
 }
 
+Commission commission(const Problem& problem, std::optional<Index> every, Kept& kept) {
+  return {.problem = [&]() -> const Problem& { return problem; },
+          .is_read_from_files = true,
+          .exchange_every = every,
+          .open_results = [&] { return std::make_unique<KeptResults>(problem, kept); }};
+}
+
 void expect_serial_results(const Problem& problem, const char* shape, std::optional<Index> every,
                            bool replay) {
   SCOPED_TRACE(testing::Message() << shape << ", every " << every.value_or(0));
@@ -44,7 +51,7 @@ void expect_serial_results(const Problem& problem, const char* shape, std::optio
 
   Kept kept = room_for(problem);
   const auto program = [&](polder::Job& job) {
-    run_forecast(job, problem, every, [&] { return std::make_unique<KeptResults>(problem, kept); });
+    run_forecast(job, commission(problem, every, kept));
   };
   std::unique_ptr<polder::testing::Hub> hub;
   if (replay) {
@@ -72,8 +79,8 @@ TEST(Forecast, ResultsReachTheEditorThroughOneWorkerOfEachPod) {
     kept.is_shared = is_shared;
     polder::testing::Hub hub("9x4");
     hub.save_every.clear();
-    const auto open = [&] { return std::make_unique<KeptResults>(problem, kept); };
-    ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, problem, 2, open); }), "");
+    ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, commission(problem, 2, kept)); }),
+              "");
     EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
     std::set<polder::Rank> senders;
     for (const auto& [round, delivery] : hub.workers[0].delivered) {
@@ -90,11 +97,37 @@ TEST(Forecast, WritesThroughTheEditorAgainFromEverySave) {
   Kept kept = room_for(problem);
   kept.is_shared = false;
   const auto open = [&] { return std::make_unique<KeptResults>(problem, kept); };
-  polder::testing::run_and_replay("2x2",
-                                  [&](polder::Job& job) { run_forecast(job, problem, 2, open); });
+  polder::testing::run_and_replay(
+      "2x2", [&](polder::Job& job) { run_forecast(job, commission(problem, 2, kept)); });
   const std::vector<double> found = numbers_of(kept);
   run_serial(problem, open().get());
   EXPECT_TRUE(found == numbers_of(kept));
+}
+
+TEST(Forecast, OnlyOneWorkerOfEachMachineReadsTheProblem) {
+  Problem problem = crowded_basin(60, 70);
+  problem.time_step.reset();
+  problem.hazard = Hazard::kRating;
+  problem.records.peak_time = problem.records.time_flooded = true;
+  Kept expected = room_for(problem);
+  KeptResults collector(problem, expected);
+  run_serial(problem, &collector);
+
+  Kept kept = room_for(problem);
+  polder::testing::Hub hub("2x3");
+  hub.seat_starts = {polder::Rank{0}, polder::Rank{3}};
+  std::array<bool, 6> has_read{};
+  const auto program = [&](polder::Job& job) {
+    Commission watched = commission(problem, {}, kept);
+    watched.problem = [&]() -> const Problem& {
+      has_read.at(job.rank()) = true;
+      return problem;
+    };
+    run_forecast(job, watched);
+  };
+  ASSERT_EQ(hub.run(program), "");
+  EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
+  EXPECT_THAT(has_read, testing::ElementsAre(true, false, false, true, false, false));
 }
 
 TEST(Forecast, HasTheSerialResultsForAnyCut) {
@@ -296,9 +329,9 @@ TEST(Forecast, GoesOnFromEverySaveAmongUpdatesAndResultsSoFar) {
   Kept so_far = room_for(problem);
   const auto hub = polder::testing::run_and_replay("2x2", [&](polder::Job& job) {
     KeptBulletins bulletins(problem, so_far);
-    run_forecast(
-        job, problem, 40, [&] { return std::make_unique<KeptResults>(problem, kept); }, {},
-        &bulletins);
+    Commission with_bulletins = commission(problem, 40, kept);
+    with_bulletins.bulletins = [&]() -> Bulletins& { return bulletins; };
+    run_forecast(job, with_bulletins);
   });
   ASSERT_FALSE(hub->lines.empty());
   EXPECT_EQ(hub->lines.back(), digest);

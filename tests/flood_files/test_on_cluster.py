@@ -98,6 +98,18 @@ def test_weather_and_warnings_come_through_a_crash(tmp_path, start_job):
     assert balance["rain"] > 0 and balance["infiltration"] > 0
 
 
+def test_a_worker_that_only_lends_its_core_after_a_resume_hands_its_cells_over(tmp_path, start_job):
+    scenario = write_scenario(tmp_path, rows=40, duration=15_000)
+    add_weather(scenario, 15_000)
+    job = start_job("--shape 6 --local 6", *forecast(scenario), directory=tmp_path / "job")
+    job.wait_for_superstep(20)
+    run(program("polder"), "stop", "--dir", job.directory)
+    assert job.finish().status == 75
+    job = start_job("--shape 6 --local 3", *forecast(scenario), directory=tmp_path / "job")
+    assert_same_as_serial(job, scenario)
+    assert job.status()["resumed_from"] >= 20
+
+
 def test_a_hole_in_the_last_rain_stops_the_job_before_its_first_step(tmp_path, start_job):
     scenario = write_scenario(tmp_path, rows=40, duration=100_000)
     add_weather(scenario, 100_000)

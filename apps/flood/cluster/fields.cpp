@@ -16,11 +16,13 @@ Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box
 }
 
 template <class T>
-polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem& problem,
+polder::Constant<T> declare_constant(const Fields& fields, polder::Stencil<2>& stencil,
+                                     const Problem& problem,
                                      void (*read)(const Problem&, const Plane<T>&),
                                      T outside = {}) {
   return stencil.constant<T>(
-      [&problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
+      [&fields, &problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
+        fields.complete_problem();
         read(problem, plane_of(cells, box));
       },
       outside);
@@ -29,25 +31,27 @@ polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem&
 }  // namespace
 
 Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-               bool has_peaks)
-    : stencil_(job, "flood", {problem.rows, problem.columns}, 1,
+               bool has_peaks, std::function<void()> complete_problem)
+    : complete_problem_(std::move(complete_problem)),
+      stencil_(job, "flood", {problem.rows, problem.columns}, 1,
                {.cell_time = kCellTime,
                 .exchange_every = exchange_every,
                 .access = polder::Access::kClosed}),
       water_{stencil_.field<float>("depth"), stencil_.field<float>("east"),
              stencil_.field<float>("south"), stencil_.field<float>("east velocity"),
              stencil_.field<float>("south velocity")},
-      bed_(declare_constant(stencil_, problem, read_bed, kWall)),
+      bed_(declare_constant(*this, stencil_, problem, read_bed, kWall)),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")),
       findings_(job, "findings"),
       is_checked_(job.state<std::int32_t>("requirements are checked")) {
   use_threads(stencil_.threads());
-  if (problem.manning_field) roughness_ = declare_constant(stencil_, problem, read_roughness);
-  if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
+  if (problem.manning_field)
+    roughness_ = declare_constant(*this, stencil_, problem, read_roughness);
+  if (has_masks(problem)) masks_ = declare_constant(*this, stencil_, problem, read_masks);
   if (problem.infiltration_field)
-    infiltration_ = declare_constant(stencil_, problem, read_infiltration);
+    infiltration_ = declare_constant(*this, stencil_, problem, read_infiltration);
   if (const Wiring wiring(problem); !wiring.nodes.empty()) network_.emplace(job, stencil_, wiring);
   if (!has_peaks) return;
   const auto add_record = [&](const char* name) {

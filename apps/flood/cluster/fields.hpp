@@ -21,8 +21,11 @@ inline polder::Box<2> box_of(const Window& window) {
 // The forecast's cells in a stencil, and a slice of them as the model's planes.
 class Fields {
  public:
+  // `complete_problem` is called before this worker needs more of the problem than its Outline.
   Fields(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-         bool has_peaks);
+         bool has_peaks, std::function<void()> complete_problem);
+
+  void complete_problem() const { complete_problem_(); }
 
   const polder::Stencil<2>& stencil() const { return stencil_; }
   std::span<const polder::Field<float>> water_fields() const { return water_; }
@@ -44,6 +47,7 @@ class Fields {
   std::vector<Window> gather_boxes(const polder::Job& job) const;
 
  private:
+  std::function<void()> complete_problem_;
   polder::Stencil<2> stencil_;
   std::array<polder::Field<float>, Water::kPlaneCount> water_;
   polder::Constant<float> bed_;

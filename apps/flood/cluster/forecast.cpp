@@ -6,6 +6,7 @@
 #include "cluster/loading_notice.hpp"
 #include "cluster/meetings.hpp"
 #include "cluster/migration/predecessor.hpp"
+#include "cluster/outline.hpp"
 #include "cluster/scenario_digest.hpp"
 #include "cluster/stretch.hpp"
 #include "cluster/swap.hpp"
@@ -16,17 +17,20 @@ namespace {
 
 class Forecast {
  public:
-  Forecast(polder::Job& job, const Problem& given, std::optional<Index> exchange_every,
-           bool keeps_results, const FrameStore& frame_store,
-           std::optional<polder::Point<2>> frame_chunk, Bulletins* bulletins)
+  // If `given` is hollow, `whole_problem` is set.
+  Forecast(polder::Job& job, const Commission& commission, const Problem& given,
+           std::function<Problem()> whole_problem, std::optional<polder::Point<2>> frame_chunk)
       : job_(job),
+        whole_problem_(std::move(whole_problem)),
         asked_duration_(given.duration),
         loading_(job.rank() == kEditor && !given.feeds.empty() ? std::make_unique<LoadingNotice>()
                                                                : nullptr),
         updates_(loading_ ? loading_->watched(given) : given),
         problem_(updates_.problem()),
-        fields_(job, problem_, exchange_every, keeps_results),
-        recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
+        fields_(job, problem_, commission.exchange_every, commission.open_results != nullptr,
+                [this] { complete_problem(); }),
+        recorder_(commission.open_results ? std::make_unique<Recorder>(job, problem_, fields_)
+                                          : nullptr),
         clock_(job.state<Clock>("time")),
         found_here_(job.state<Evidence>("survey here")),
         speed_(job.state<float>("speed")),
@@ -34,9 +38,10 @@ class Forecast {
         outlet_depth_(job.state<float>("outlet depth")),
         soundings_(job.list<Index>("soundings")),
         from_{given.start_time} {
-    if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
+    if (problem_.frame_every > 0)
+      frames_.emplace(job, problem_, fields_, commission.frame_store, frame_chunk);
     if (problem_.feeds.empty()) return;
-    meetings_.emplace(job, updates_, recorder_.get(), bulletins);
+    meetings_.emplace(job, updates_, recorder_.get(), commission.bulletins);
     deadline_.emplace(job, problem_, fields_).show(from_.time);
     if (loading_)
       loading_->set_own_cells(problem_.grid().size() * fields_.stencil().threads() /
@@ -99,7 +104,11 @@ class Forecast {
     }
     if (recorder_) {
       recorder_->collect();
-      recorder_->write(*open_results(), clock, updates_.taken());
+      std::unique_ptr<Results> opened;
+      const auto results = [&]() -> const Results& {
+        return opened ? *opened : *(opened = open_results());
+      };
+      recorder_->write(results, clock, updates_.taken());
     }
     for (const polder::Step& step : job_.once()) {
       if (step.rank() != kEditor) continue;
@@ -115,6 +124,15 @@ class Forecast {
   }
 
  private:
+  // After a resume on fewer machines, a worker may hold cells until it has handed them over.
+  void complete_problem() {
+    if (!whole_problem_) return;
+    const std::vector<FeedRow> taken = updates_.taken();
+    updates_ = Updates(std::exchange(whole_problem_, nullptr)());
+    updates_.catch_up(taken);
+    if (stretch_) stretch_->renew_model();
+  }
+
   // A made-up forecast is one counted loop, from which the runtime can tell the time left.
   void show_progress(double time) {
     loading_.reset();
@@ -179,7 +197,8 @@ class Forecast {
   }
 
   polder::Job& job_;
-  double asked_duration_;  // by the scenario as it is now
+  std::function<Problem()> whole_problem_;  // while this worker has only a hollow one
+  double asked_duration_;                   // by the scenario as it is now
   std::unique_ptr<LoadingNotice> loading_;
   Updates updates_;
   const Problem& problem_;
@@ -200,20 +219,35 @@ class Forecast {
 
 }  // namespace
 
-void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-                  const OpenResults& open_results, const FrameStore& frame_store,
-                  Bulletins* bulletins, const Approve& approve) {
-  const bool keeps_results = static_cast<bool>(open_results);
-  const auto old = migration::Predecessor::take_over(job, problem, exchange_every, keeps_results);
+void run_forecast(polder::Job& job, const Commission& commission) {
+  const bool keeps_results = static_cast<bool>(commission.open_results);
+  const auto old = migration::Predecessor::take_over(job, commission.problem,
+                                                     commission.exchange_every, keeps_results);
+  const bool leads_seat = std::ranges::count(job.untyped().seat_starts(), job.rank()) > 0;
+  const bool is_shared = commission.is_read_from_files && !old;
+  Outline outline = leads_seat || !is_shared ? Outline::of(commission.problem()) : Outline();
+  if (is_shared) {
+    const auto shared = job.state<Outline>("outline");
+    for (const polder::Step& step : job.once()) step.broadcast(shared, outline, kEditor);
+    outline = job.get(shared);
+  }
   // Saved state comes back as it was.
-  const auto saved_digest = job.state("scenario", digest_of_scenario(problem, keeps_results));
-  require_digest(problem, keeps_results, job.get(saved_digest));
-  const Problem given = old ? migration::Predecessor::inherited(problem) : problem;
-  if (approve) approve(given, old != nullptr);
-  Forecast forecast(job, given, exchange_every, keeps_results, frame_store,
-                    old ? old->frame_chunk() : std::nullopt, bulletins);
+  const auto saved_digest =
+      job.state("scenario", digest_of_scenario(outline.hollow_problem(), keeps_results));
+  const std::uint64_t digest = job.get(saved_digest);
+  const auto whole_problem = [&] {
+    const Problem& problem = commission.problem();
+    require_digest(problem, keeps_results, digest);
+    Problem given = old ? migration::Predecessor::inherited(problem) : problem;
+    if (commission.approve) commission.approve(given, old != nullptr);
+    return given;
+  };
+  const bool is_hollow = is_shared && !leads_seat && !outline.has_structures;
+  Forecast forecast(job, commission, is_hollow ? outline.hollow_problem() : whole_problem(),
+                    is_hollow ? whole_problem : std::function<Problem()>(),
+                    old ? old->frame_chunk() : std::nullopt);
   old ? forecast.start_from(*old) : forecast.start();
-  forecast.finish(forecast.run(), open_results);
+  forecast.finish(forecast.run(), commission.open_results);
 }
 
 }  // namespace flood

@@ -15,11 +15,19 @@ using OpenResults = std::function<std::unique_ptr<Results>()>;
 // Sees the problem as it will be run, which differs if an earlier release began the job. May throw.
 using Approve = std::function<void(const Problem& problem, bool is_inherited)>;
 
-// Runs a whole forecast as one worker of `job`, and prints its summary. Without `open_results`, it
-// keeps nothing but the state. `frame_store` is used only if the problem asks for frames, and
-// `bulletins` only if it has feeds. Throws InputError.
-void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-                  const OpenResults& open_results, const FrameStore& frame_store = {},
-                  Bulletins* bulletins = nullptr, const Approve& approve = {});
+// A forecast, as one worker is given it. A worker that holds no cells may never ask for the
+// problem, nor then for anything else.
+struct Commission {
+  std::function<const Problem&()> problem;
+  bool is_read_from_files = false;
+  std::optional<Index> exchange_every;
+  OpenResults open_results;               // without it, nothing is kept but the state
+  FrameStore frame_store;                 // used only if the problem asks for frames
+  std::function<Bulletins&()> bulletins;  // may be unset. Used only if the problem has feeds
+  Approve approve;
+};
+
+// Runs a whole forecast as one worker of `job`, and prints its summary. Throws InputError.
+void run_forecast(polder::Job& job, const Commission& commission);
 
 }  // namespace flood

@@ -35,11 +35,11 @@ Updates::News news_of(Updates& updates, double now) {
 }  // namespace
 
 Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
-                   Bulletins* bulletins)
+                   GetBulletins bulletins)
     : job_(job),
       updates_(updates),
       recorder_(recorder),
-      bulletins_(bulletins),
+      bulletins_(std::move(bulletins)),
       taken_(job.list<FeedRow>("rows taken from feeds")),
       news_(job.list<FeedRow>("new rows of feeds")),
       due_(job.state<Due>("results that are due")),
@@ -51,7 +51,7 @@ void Meetings::begin() {
   for (const Step& step : job_.once()) look(step, problem.start_time);
   for (const Step& step : job_.once()) {
     step.set(taken_, step.get(news_));
-    if (bulletins_ && has_looked_) bulletins_->take_over();
+    if (bulletins_ && has_looked_) bulletins_().take_over();
   }
   catch_up(job_);
   if (bulletins_) show_tables(Clock(problem));
@@ -92,7 +92,7 @@ bool Meetings::take_news(const Step& outer) {
   outer.append(taken_, news);
   const bool has_changed = catch_up(outer);
   // No save has them yet, so they are on disk before anybody is told.
-  if (announces && bulletins_) bulletins_->show_forcing(with_owed(updates_.taken()));
+  if (announces && bulletins_) bulletins_().show_forcing(with_owed(updates_.taken()));
   tell(lines);
   return has_changed;
 }
@@ -114,7 +114,8 @@ std::vector<FeedRow> Meetings::with_owed(std::vector<FeedRow> rows) const {
 }
 
 std::vector<FeedRow> Meetings::recorded() const try {
-  return bulletins_ ? bulletins_->shown_forcing(!updates_.taken().empty()) : std::vector<FeedRow>();
+  return bulletins_ ? bulletins_().shown_forcing(!updates_.taken().empty())
+                    : std::vector<FeedRow>();
 } catch (const InputError& error) {
   tell({fmt::format("updates since the last save may be lost: {}", error.what())});
   return {};
@@ -140,15 +141,15 @@ void Meetings::show_results(const Clock& clock) {
   if (!bulletins_) return;
   const Due due = job_.get(due_);
   if (due.tables || due.rasters) tables_pace_.time([&] { show_tables(clock); });
-  if (due.rasters)
-    rasters_pace_.time([&] { recorder_->write(bulletins_->results(), clock, updates_.taken()); });
+  const auto results = [&]() -> const Results& { return bulletins_().results(); };
+  if (due.rasters) rasters_pace_.time([&] { recorder_->write(results, clock, updates_.taken()); });
 }
 
 // A replay must not put its older tables over newer ones, which may even be the final ones.
 void Meetings::show_tables(const Clock& clock) {
   recorder_->collect();
   for (const Step& step : job_.pod().once()) {
-    if (has_looked_) bulletins_->show(recorder_->tables(step, clock, with_owed(updates_.taken())));
+    if (has_looked_) bulletins_().show(recorder_->tables(step, clock, with_owed(updates_.taken())));
   }
 }
 

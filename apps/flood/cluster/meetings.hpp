@@ -7,13 +7,15 @@
 
 namespace flood {
 
+using GetBulletins = std::function<Bulletins&()>;  // as GetResults
+
 // What the job does between two periods, where all workers have reached the same step: it takes
 // newer forcing, and shows its results so far. Both depend on files and clocks, so the editor
 // observes them and tells the others. See journal/daily-cycle.md.
 class Meetings {
  public:
   // A declaration. `bulletins` may be null, and so may `recorder` then.
-  Meetings(polder::Job& job, Updates& updates, const Recorder* recorder, Bulletins* bulletins);
+  Meetings(polder::Job& job, Updates& updates, const Recorder* recorder, GetBulletins bulletins);
 
   // The run's first look at its feeds. It stands outside all loops.
   void begin();
@@ -65,7 +67,7 @@ class Meetings {
   polder::Job& job_;
   Updates& updates_;
   const Recorder* recorder_;
-  Bulletins* bulletins_;
+  GetBulletins bulletins_;
   polder::List<FeedRow> taken_;
   polder::List<FeedRow> news_;  // of the last look
   polder::State<Due> due_;

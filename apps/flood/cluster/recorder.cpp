@@ -94,7 +94,7 @@ Tables Recorder::tables(const polder::Step& step, const Clock& clock,
   return {clock.time(), make_reports(problem_, step.get(collected_), clock.next_report()), forcing};
 }
 
-void Recorder::write(const Results& results, const Clock& clock,
+void Recorder::write(const GetResults& results, const Clock& clock,
                      const std::vector<FeedRow>& forcing) const {
   const auto cells = [&](const polder::Step& step) {
     const Slice own = fields_.stencil().own(step);
@@ -105,11 +105,12 @@ void Recorder::write(const Results& results, const Clock& clock,
   };
   const auto& network = fields_.network();
   if (network) network->collect();
-  writer_.write(results, fields_.gather_boxes(job_), cells, [&](const polder::Step& step) {
-    Tables all = tables(step, clock, forcing);
-    if (network) all.nodes = network->collected(step);
-    return all;
-  });
+  writer_.write(results, problem_.grid(), fields_.gather_boxes(job_), cells,
+                [&](const polder::Step& step) {
+                  Tables all = tables(step, clock, forcing);
+                  if (network) all.nodes = network->collected(step);
+                  return all;
+                });
 }
 
 }  // namespace flood

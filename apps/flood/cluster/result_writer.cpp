@@ -78,16 +78,17 @@ void copy_overlap(const Plane<const float>& from, const Plane<float>& to) {
 
 class ResultWriter::Writing {
  public:
-  Writing(const ResultWriter& kept, const Results& results, std::span<const Window> boxes,
-          const GetCells& cells, const GetTables& tables)
+  Writing(const ResultWriter& kept, const GetResults& results, const Window& grid,
+          std::span<const Window> boxes, const GetCells& cells, const GetTables& tables)
       : kept_(kept),
         job_(kept.job_),
         results_(results),
+        blocks_(grid),
         cells_(cells),
         tables_(tables),
         edits_(job_.rank() == kEditor),
         box_(boxes[job_.rank()]),
-        owners_(results.blocks(), boxes),
+        owners_(blocks_, boxes),
         own_blocks_(owners_.blocks_of(job_.rank())) {}
 
   void run() {
@@ -114,9 +115,9 @@ class ResultWriter::Writing {
       const FinalCells own = cells_(step);
       const auto planes = planes_of(own);
       std::map<int, std::vector<float>> parcels;
-      for (const Index block : results_.blocks().touching(box_)) {
+      for (const Index block : blocks_.touching(box_)) {
         if (owners_.owner(block) == step.rank()) continue;
-        const Window cells = results_.blocks().window(block) & box_;
+        const Window cells = blocks_.window(block) & box_;
         std::vector<float>& parcel = parcels[owners_.owner(block)];
         float* const piece = &*parcel.insert(parcel.end(), planes.size() * cells.size(), 0);
         for (std::size_t plane = 0; plane < planes.size(); ++plane)
@@ -126,9 +127,10 @@ class ResultWriter::Writing {
     }
   }
 
-  PackedBlock pack(Index block, const FinalCells& own, std::span<const float> pieces) const {
-    const Window window = results_.blocks().window(block);
-    if (owners_.pieces_for(block).empty()) return results_.pack(own.part(window));
+  PackedBlock pack(const Results& results, Index block, const FinalCells& own,
+                   std::span<const float> pieces) const {
+    const Window window = blocks_.window(block);
+    if (owners_.pieces_for(block).empty()) return results.pack(own.part(window));
     const auto planes = planes_of(own);
     std::vector<float> values(planes.size() * window.size());
     FinalCells whole;
@@ -139,7 +141,7 @@ class ResultWriter::Writing {
         copy_overlap(plane_in(&pieces[planes.size() * start], cells, plane), to);
       whole.*planes[plane] = to;
     }
-    return results_.pack(whole);
+    return results.pack(whole);
   }
 
   // They follow from the state, so they are not saved, but packed again after a rollback.
@@ -147,9 +149,10 @@ class ResultWriter::Writing {
     if (packed_.size() == own_blocks_.size()) return packed_;
     const std::vector<float> pieces = step.get(kept_.pieces_);
     const FinalCells own = cells_(step);
+    const Results& results = results_();
     for (const Index block : own_blocks_) packed_[block];
     in_parallel(own_blocks_.size(), [&](std::size_t at) {
-      packed_.at(own_blocks_[at]) = pack(own_blocks_[at], own, pieces);
+      packed_.at(own_blocks_[at]) = pack(results, own_blocks_[at], own, pieces);
     });
     return packed_;
   }
@@ -176,7 +179,7 @@ class ResultWriter::Writing {
 
   const Plan& plan(const Step& step) {
     if (plan_) return *plan_;
-    const auto count = static_cast<std::size_t>(results_.blocks().count());
+    const auto count = static_cast<std::size_t>(blocks_.count());
     Plan& plan = plan_.emplace(Plan{std::vector<Label>(count), std::vector<std::string>(count)});
     std::vector<BlockSizes> sizes(count);
     const std::vector<char> bytes = step.get(kept_.labels_);
@@ -185,7 +188,7 @@ class ResultWriter::Writing {
       plan.summaries[label.block] = summary;
       sizes[label.block] = label.sizes;
     }
-    plan.places = results_.place(sizes);
+    plan.places = results_().place(sizes);
     Index sent = 0;
     for (const Label& label : plan.labels) {
       const bool is_sent = owners_.owner(label.block) != kEditor;
@@ -217,10 +220,12 @@ class ResultWriter::Writing {
   bool write_draft(bool may_share) {
     for (const Step& step : job_.once()) {
       const std::uint64_t number = edits_ ? step.observe(new_draft_number) : 0;
-      if (edits_) results_.draft(number)->begin();
+      if (edits_) results_().draft(number)->begin();
       step.broadcast(kept_.draft_, number, kEditor);
     }
-    const std::unique_ptr<Draft> draft = results_.draft(job_.get(kept_.draft_));
+    const std::uint64_t number = job_.get(kept_.draft_);
+    const std::unique_ptr<Draft> draft =
+        writes(job_.rank(), true) ? results_().draft(number) : nullptr;
     for (const Step& step : job_.once()) {
       vote(step, own_blocks_.empty() || draft->is_visible());
       step.max(kept_.turns_, 0);
@@ -230,7 +235,7 @@ class ResultWriter::Writing {
 
     const int turns = shares ? 0 : job_.get(kept_.turns_);
     for (const Step& turn : job_.supersteps(turns)) {
-      write_through_editor(*draft, static_cast<int>(turn.number()));
+      write_through_editor(draft.get(), static_cast<int>(turn.number()));
       turn.min(kept_.all_agree_, 1);  // or the next turns would not wait for the editor
     }
     int writers = 0;
@@ -273,7 +278,7 @@ class ResultWriter::Writing {
   }
 
   // Each turn signs the draft like one more writer.
-  void write_through_editor(const Draft& draft, int turn) {
+  void write_through_editor(const Draft* draft, int turn) {
     const auto give = [&](const Step& step) {
       std::vector<char> bytes;
       for (const Order& order : orders(step)) {
@@ -285,10 +290,10 @@ class ResultWriter::Writing {
     kept_.bytes_mail_.gather(give, [&](const Step& step, const std::vector<char>& bytes) {
       const auto bodies = split(bytes, &Label::body_size);
       const std::vector<BlockPlace>& places = plan(step).places;
-      draft.contribute(step.ranks() + turn, [&] {
+      draft->contribute(step.ranks() + turn, [&] {
         in_parallel(bodies.size(), [&](std::size_t at) {
           const auto& [label, body] = bodies[at];
-          draft.write_block(label.block, places[label.block], body);
+          draft->write_block(label.block, places[label.block], body);
         });
       });
     });
@@ -296,7 +301,8 @@ class ResultWriter::Writing {
 
   const ResultWriter& kept_;
   polder::Job& job_;
-  const Results& results_;
+  const GetResults& results_;
+  Blocks blocks_;
   const GetCells& cells_;
   const GetTables& tables_;
   bool edits_;
@@ -318,9 +324,10 @@ ResultWriter::ResultWriter(polder::Job& job)
       draft_(job.state<std::uint64_t>("draft of the results")),
       all_agree_(job.state<std::int32_t>("progress of the draft")) {}
 
-void ResultWriter::write(const Results& results, std::span<const Window> boxes,
-                         const GetCells& cells, const GetTables& tables) const {
-  Writing(*this, results, boxes, cells, tables).run();
+void ResultWriter::write(const GetResults& results, const Window& grid,
+                         std::span<const Window> boxes, const GetCells& cells,
+                         const GetTables& tables) const {
+  Writing(*this, results, grid, boxes, cells, tables).run();
 }
 
 }  // namespace flood

@@ -11,6 +11,9 @@ namespace flood {
 // This worker's cells, alike in every superstep.
 using GetCells = std::function<FinalCells(const polder::Step& step)>;
 
+// Called only on the editor and on workers that hold cells.
+using GetResults = std::function<const Results&()>;
+
 // Called on the editor alone.
 using GetTables = std::function<Tables(const polder::Step& step)>;
 
@@ -21,8 +24,8 @@ class ResultWriter {
   explicit ResultWriter(polder::Job& job);  // a declaration
 
   // `boxes` are by rank, tile the grid, and may be empty. It stands where a loop of the job may.
-  void write(const Results& results, std::span<const Window> boxes, const GetCells& cells,
-             const GetTables& tables) const;
+  void write(const GetResults& results, const Window& grid, std::span<const Window> boxes,
+             const GetCells& cells, const GetTables& tables) const;
 
  private:
   class Writing;

@@ -12,8 +12,9 @@ Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorde
       fields_(fields),
       recorder_(recorder),
       found_(found),
-      has_reached_(std::move(has_reached)),
-      model_(problem) {}
+      has_reached_(std::move(has_reached)) {
+  renew_model();
+}
 
 void Stretch::take(const Clock& clock, Index steps) {
   clock_ = clock;
@@ -22,8 +23,8 @@ void Stretch::take(const Clock& clock, Index steps) {
       .kernel = [&](const Slice& slice) { step_slice(slice); },
       .rests =
           [&](const Slice& slice) {
-            return model_.rests(fields_.ground(slice), fields_.water(slice),
-                                window_of(slice.box()));
+            return model_->rests(fields_.ground(slice), fields_.water(slice),
+                                 window_of(slice.box()));
           },
       .prepare = [&](const polder::Box<2>& cells, Index first,
                      Index end) { return prepare(window_of(cells), first, end); },
@@ -39,15 +40,16 @@ void Stretch::take(const Clock& clock, Index steps) {
 
 // A worker that starts again in the middle of a stretch winds its clock forward.
 std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
+  fields_.complete_problem();
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
   std::vector<Model::Terms> terms;
   for (Index step = first; step < end; ++step) {
     const auto known = prepared_.find(step);
     const Tick tick = known == prepared_.end() ? clock_.next(problem_) : known->second.tick;
-    terms.push_back(model_.terms(tick, cells));
+    terms.push_back(model_->terms(tick, cells));
   }
   std::vector<polder::Box<2>> boxes;
-  for (const Window& window : model_.stirred(terms)) boxes.push_back(box_of(window));
+  for (const Window& window : model_->stirred(terms)) boxes.push_back(box_of(window));
   for (Model::Terms& of_step : terms) prepared_.insert_or_assign(first++, std::move(of_step));
   return boxes;
 }
@@ -66,7 +68,7 @@ void Stretch::step_slice(const Slice& slice) {
   const Model::Terms& step = *terms(slice.step());
   Model::Outcome outcome;
   const auto step_cells = [&](const Nodes& nodes) {
-    outcome = model_.step(
+    outcome = model_->step(
         step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
         step.tick.deep.reach() == 1 ? kernel::Cells::kInSkewedTile : kernel::Cells::kAnywhere,
         nodes);

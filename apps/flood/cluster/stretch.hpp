@@ -19,6 +19,9 @@ class Stretch {
   // Takes the clock's next `steps` steps.
   void take(const Clock& clock, Index steps);
 
+  // For a problem that has been completed, before any step is prepared.
+  void renew_model() { model_ = std::make_unique<Model>(problem_); }
+
  private:
   std::vector<polder::Box<2>> prepare(const Window& cells, Index first, Index end);
   const Model::Terms* terms(Index step) const;
@@ -31,7 +34,7 @@ class Stretch {
   Recorder* recorder_;
   polder::State<Evidence> found_;
   std::function<void(double time)> has_reached_;
-  Model model_;
+  std::unique_ptr<Model> model_;
 
   Clock clock_;                             // after the last step that was prepared
   Index origin_ = 0;                        // the clock's count of steps when the stretch began

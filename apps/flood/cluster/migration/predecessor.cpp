@@ -21,15 +21,17 @@ void derive_velocities(const Problem& problem, const Fields& fields) {
 }  // namespace
 
 // A save of format 2 may itself have come from one of format 1, and then has the names of both.
-std::unique_ptr<Predecessor> Predecessor::take_over(polder::Job& job, const Problem& problem,
+std::unique_ptr<Predecessor> Predecessor::take_over(polder::Job& job,
+                                                    const std::function<const Problem&()>& problem,
                                                     std::optional<Index> exchange_every,
                                                     bool keeps_results) {
   if (const auto old = job.take_over(format_2::kOwnName)) {
-    return std::make_unique<format_2::OldForecast>(job, *old, problem, keeps_results);
+    return std::make_unique<format_2::OldForecast>(job, *old, problem(), keeps_results);
   }
   const auto old = job.take_over(format_1::kOwnName);
   if (!old || !old->declared("water")) return nullptr;
-  return std::make_unique<format_1::OldForecast>(job, *old, problem, exchange_every, keeps_results);
+  return std::make_unique<format_1::OldForecast>(job, *old, problem(), exchange_every,
+                                                 keeps_results);
 }
 
 // A step that suited the old scheme may be too long for fast water now, and a job cannot change its

@@ -21,7 +21,8 @@ class Predecessor {
  public:
   // Call it before any declaration. Null unless the job began with an earlier release, and had come
   // as far as to hold water.
-  static std::unique_ptr<Predecessor> take_over(polder::Job& job, const Problem& problem,
+  static std::unique_ptr<Predecessor> take_over(polder::Job& job,
+                                                const std::function<const Problem&()>& problem,
                                                 std::optional<Index> exchange_every,
                                                 bool keeps_results);
   virtual ~Predecessor() = default;

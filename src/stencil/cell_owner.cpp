@@ -42,10 +42,12 @@ void CellOwner::join(const Teams& teams) {
   itinerary_ = planners_.emplace(grid_, teams, worker_.rank(), stride_).itinerary();
 }
 
-// Cuts swing back, so a margin saves loading the same constants again and again.
+// Cuts swing back, so a margin saves loading the same constants again and again. But it is not
+// worth laying all cells out anew.
 void CellOwner::hold(const Box3& needed) {
   if (storage_.is_laid_out() && storage_.cells().covers(needed)) return;
-  storage_.hold(grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3)));
+  const Box3 ample = grid_.around(needed, std::max(2 * std::abs(itinerary_.swing), stride_ / 3));
+  storage_.hold(storage_.has_room_for(needed) && !storage_.has_room_for(ample) ? needed : ample);
   rest_map_.cover_storage();
   boundary_copy_.reserve();
 }

@@ -58,13 +58,16 @@ FieldStorage::Frame FieldStorage::frame_for(const Box3& window) const {
   return {at, at.plane_stride * (window.extent(0) + room(0))};
 }
 
+bool FieldStorage::has_room_for(const Box3& cells) const {
+  const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));
+  return frame_ && frame_->fits(window) &&
+         frame_->capacity <= kMostWaste * frame_for(window).capacity;
+}
+
 void FieldStorage::hold(const Box3& cells) {
   const Box3 kept = overlap(cells, cells_);
   const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));  // beyond the grid too
-  const Frame snug = frame_for(window);
-  const bool stays =
-      frame_ && frame_->fits(window) && frame_->capacity <= kMostWaste * snug.capacity;
-  if (!stays) reframe(snug, kept);
+  if (!has_room_for(cells)) reframe(frame_for(window), kept);
   cells_ = cells;
   networks_.hold(cells);
   const Box3 inside = overlap(window, grid_.limits());
@@ -125,11 +128,14 @@ void FieldStorage::fit_buffers(Index capacity) {
 void FieldStorage::set_outside(const Box3& box) const {
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     const std::vector<std::byte>& value = fields_[field].outside;
+    std::vector<std::byte> row;
+    for (Index column = 0; column < box.extent(2); ++column)
+      row.insert(row.end(), value.begin(), value.end());
     for (const std::vector<std::byte*>& buffers : buffers_) {
-      for_each_point(box, [&](const Point3& point) {
-        copy_if_different(value.data(),
-                          buffers[field] + frame_->addressing.offset(point) * value.size(),
-                          value.size());
+      for_each_row(box, [&](const Point3& first) {
+        copy_if_different(row.data(),
+                          buffers[field] + frame_->addressing.offset(first) * value.size(),
+                          row.size());
       });
     }
   }

@@ -21,6 +21,7 @@ class FieldStorage {
   // Makes these the cells that it holds. Those that it held before keep their values in both
   // buffers.
   void hold(const Box3& cells);
+  bool has_room_for(const Box3& cells) const;  // so that hold() moves none
   // Of the cells that are new to it. The program may read the job's arrays for that.
   void load_constants();
   const Box3& cells() const { return cells_; }

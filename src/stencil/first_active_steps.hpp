@@ -13,7 +13,7 @@ namespace polder::stencil {
 class Blocks {
  public:
   explicit Blocks(const Grid& grid)
-      : size_(grid.first_axis == 0 ? Point3{8, 8, 32} : Point3{1, 32, 32}) {}
+      : size_(grid.first_axis == 0 ? Point3{8, 8, 32} : Point3{1, 16, 32}) {}
 
   const Point3& size() const { return size_; }
   Box3 over(const Box3& cells) const;

@@ -51,8 +51,12 @@ LegRunner::~LegRunner() {
 void LegRunner::run() {
   owner_.hold(owner_.box());
   owner_.load_constants();
-  stint_.rules.rests ? owner_.rest_map_.recall(stint_.rules, owner_.box(), owner_.setting_.present)
-                     : owner_.rest_map_.forget();
+  if (stint_.rules.rests) {
+    owner_.rest_map_.recall(stint_.rules, owner_.box(), owner_.setting_.present);
+    unrest_ = owner_.rest_map_.at(owner_.setting_.present).unrest_in(owner_.box());
+  } else {
+    owner_.rest_map_.forget();
+  }
   for (std::size_t at = 0; at < stint_.legs.size(); ++at) {
     prepare_for(at);
     take_leg(stint_.prospects.subspan(at));
@@ -118,7 +122,7 @@ void LegRunner::prepare_from(std::size_t pyramid) {
     Pyramid& later = pyramids_[pyramid];
     later.prepared = cells;
     later.stirred = stirred;
-    owner_.sweeps_.open(later.leg, owner_.box());
+    owner_.sweeps_.open(later.leg, grain());
     owner_.rest_map_.stir(later.leg, stirred);
   }
 }
@@ -158,7 +162,7 @@ void LegRunner::look_at_start() {
   const Grid& grid = stint_.grid;
   const core::RawRules& rules = stint_.rules;
   const Box3& box = owner_.box();
-  const Index steps = std::min(leg().steps, grain_for(grid, box, 1, true).steps);
+  const Index steps = std::min(leg().steps, grain().steps);
   const FirstActiveSteps moving =
       rules.rests ? owner_.rest_map_.at(leg().first)
                         .spread(owner_.setting_.grid_of_rest(), box, std::max<Index>(steps, 1))

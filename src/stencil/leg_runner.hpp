@@ -43,6 +43,7 @@ class LegRunner {
   void start_running_ahead(const Box3& next);
   bool grow_a_pyramid(const Box3& next);
 
+  Grain grain() const { return grain_for(stint_.grid, owner_.box(), threads_.count(), unrest_); }
   const Leg& leg() const { return pyramids_.front().leg; }
   Index steps_ahead() const { return leg().first - owner_.setting_.present; }
   bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
@@ -55,6 +56,7 @@ class LegRunner {
   std::deque<Pyramid>& pyramids_;
   bool works_alone_;  // so that the program's thread steps the cells
   std::optional<IdleWork> running_ahead_;
+  Unrest unrest_;  // at the start
   LoadReport report_;
   core::Effort before_lap_;
   Index passed_before_lap_;

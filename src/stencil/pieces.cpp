@@ -8,17 +8,25 @@ namespace {
 constexpr std::array<Index, 2> kMostColumns{1024, 512};
 
 // Cells come from memory once in a stage. But a longer one leaves more of a piece's width to its
-// slopes, and sees later where cells have come to rest.
+// slopes.
 constexpr Index kMostTravel = 64;
+
+// All cells that a front could reach in a stage are stepped, though it seldom goes far. So where
+// this share of the moving blocks lies at fronts, stages are short.
+constexpr double kManyFronts = 0.03;
+constexpr Index kStepsAmongFronts = 16;
 
 // In rows or planes. Pieces are thinner than the second only where a thread would else have none.
 constexpr Index kThickest = 256;
 constexpr Index kThin = 24;
+constexpr Index kThinner = 12;
 constexpr Index kThinnest = 8;
 
 // Pieces that can run at once, for each thread.
 constexpr Index kChoice = 2;
-constexpr Index kChoiceAmongResting = 4;
+
+// Pieces that rest cost planning too, so at least this share counts as moving.
+constexpr double kLeastMoving = 0.25;
 
 // So that two pieces with one between them are out of each other's reach.
 Index least_thickness(const Grid& grid, Index steps) { return (steps + 1) * grid.reach; }
@@ -36,7 +44,7 @@ Piece measure(const Zone& zone, Index steps, const Frustum& shape) {
 
 }  // namespace
 
-Grain grain_for(const Grid& grid, const Box3& box, int threads, bool may_rest) {
+Grain grain_for(const Grid& grid, const Box3& box, int threads, const Unrest& unrest) {
   const Index columns = kMostColumns.at(grid.first_axis) - kMostTravel;
   Grain grain{{kThickest, kThickest, columns}};
   const auto at_once_along = [&](std::size_t axis) {
@@ -50,11 +58,15 @@ Grain grain_for(const Grid& grid, const Box3& box, int threads, bool may_rest) {
     }
   };
   if (threads > 1) {
-    thin_for(threads * (may_rest ? kChoiceAmongResting : kChoice), kThin);
+    const auto with_resting = static_cast<Index>(threads / std::max(unrest.moving, kLeastMoving));
+    thin_for(kChoice * with_resting, kThin);
+    thin_for(with_resting, kThinner);
     thin_for(threads, kThinnest);
   }
   const Index travel = std::min({kMostTravel, grain.cells[0] - 1, grain.cells[1] - 1});
   grain.steps = std::max<Index>(1, travel / grid.reach);
+  if (unrest.at_fronts > kManyFronts * unrest.moving)
+    grain.steps = std::min(grain.steps, kStepsAmongFronts);
   return grain;
 }
 

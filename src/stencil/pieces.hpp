@@ -17,8 +17,14 @@ struct Grain {
   Index steps = 1;
 };
 
+// Shares of a box's blocks.
+struct Unrest {
+  double moving = 1;
+  double at_fronts = 0;  // that move, next to one that rests
+};
+
 // As coarse as keeps all threads busy in this box.
-Grain grain_for(const Grid& grid, const Box3& box, int threads, bool may_rest);
+Grain grain_for(const Grid& grid, const Box3& box, int threads, const Unrest& unrest);
 
 struct Piece {
   Frustum shape;  // beyond which it has none of the zone's cells

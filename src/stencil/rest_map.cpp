@@ -27,6 +27,24 @@ bool Marks::has(const Point3& block, Kind kind) const {
   return (kinds_[ordinal_in(covered_, block)].load(std::memory_order_relaxed) & kind) == kind;
 }
 
+// Fronts are counted along rows, and as many are taken to lie across them.
+Unrest Marks::unrest_in(const Box3& cells) const {
+  const Box3 blocks = blocks_.over(cells);
+  if (blocks.empty()) return {};
+  double moving = 0;
+  double fronts = 0;
+  for_each_row(blocks, [&](const Point3& first) {
+    const auto* row = &kinds_[ordinal_in(covered_, first)];
+    const auto moves = [&](Index at) { return row[at].load(std::memory_order_relaxed) == kMoves; };
+    for (Index at = 0; at < blocks.extent(2); ++at) {
+      moving += moves(at);
+      fronts += at > 0 && moves(at) != moves(at - 1);
+    }
+  });
+  const auto all = static_cast<double>(blocks.size());
+  return {moving / all, 2 * fronts / all};
+}
+
 std::vector<Point3> Marks::find(const Box3& blocks, Kind kind) const {
   std::vector<Point3> found;
   found.reserve(blocks.size());

@@ -9,6 +9,7 @@
 
 #include "stencil/field_storage.hpp"
 #include "stencil/first_active_steps.hpp"
+#include "stencil/pieces.hpp"
 #include "stencil/schedule.hpp"
 
 namespace polder::stencil {
@@ -26,6 +27,7 @@ class Marks {
 
   void add(const Box3& cells, Kind kind);
   bool has(const Point3& block, Kind kind) const;
+  Unrest unrest_in(const Box3& cells) const;
 
   // When each of `cells` may first change, in so many steps, if changes spread by the grid's reach.
   FirstActiveSteps spread(const Grid& grid, const Box3& cells, Index steps) const;

@@ -26,10 +26,6 @@ constexpr Seconds kExchange{0.002};
 // Stepping from memory takes about this much longer than from the cache, once in each leg.
 constexpr double kStepsForMemory = 2;
 
-// Threads lose about so many more in each leg, as they wait for each other at the ends of its
-// zones.
-constexpr double kStepsForThreads = 3;
-
 // The cuts follow a change of speed some legs later. That costs this share of the time for each
 // second of a leg.
 constexpr double kLagLoss = 0.25;
@@ -67,11 +63,9 @@ Box3 innermost_box(const Grid& grid, const Teams& teams) {
 }
 
 // What legs so long add to the time of a step, as a share of it.
-double overhead(std::span<const Index> extents, Index reach, Seconds step_time, int cores,
-                Index steps) {
+double overhead(std::span<const Index> extents, Index reach, Seconds step_time, Index steps) {
   const auto length = static_cast<double>(steps);
-  const double lost_steps = kStepsForMemory + (cores > 1 ? kStepsForThreads : 0);
-  const double fixed = (kExchange / step_time + lost_steps) / length;
+  const double fixed = (kExchange / step_time + kStepsForMemory) / length;
   if (extents.empty()) return fixed;
   double gaps = 0;  // their share of the leg's work
   for (const Index extent : extents) {
@@ -82,10 +76,10 @@ double overhead(std::span<const Index> extents, Index reach, Seconds step_time, 
   return fixed + edges + unevenness + kLagLoss * length * step_time.count();
 }
 
-Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time, int cores,
+Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_time,
                      Seconds longest) {
   Cadence best;
-  const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, cores, steps); };
+  const auto cost = [&](Index steps) { return overhead(extents, reach, step_time, steps); };
   const auto most_steps = static_cast<Index>(std::min(longest / step_time, 1e9));
   const Index least_legs = extents.empty() ? 1 : 2;
   for (Index steps = 2; steps <= std::min(kMostLegSteps, most_steps / least_legs); ++steps) {
@@ -167,7 +161,7 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
                               ? kLongestSuperstep
                               : std::clamp(step_time * kFewestStepsOfLargeBox, kLongestSuperstep,
                                            kLongestSuperstepOfLargeBox);
-  const Cadence best = best_cadence(extents, grid.reach, step_time, cores, longest);
+  const Cadence best = best_cadence(extents, grid.reach, step_time, longest);
   const bool is_given = options.exchange_every && teams.pod_count() > 1;
   const Cadence planned = is_given ? Cadence{*options.exchange_every} : best;
   const Index legs_to_fit = PlannerTree::legs_to_fit(teams.count());

@@ -12,7 +12,8 @@ namespace {
 constexpr Index kTileBytes = 400 << 10;
 
 // With a third side, a tile of that size would bring in a sixth of its cells at each step.
-constexpr Index kSolidTileBytes = 2048 << 10;
+constexpr Index kSolidTileBytes = 1 << 20;
+constexpr Index kPlanesForEachRow = 4;  // so that the planes around a cell stay in a nearer cache
 
 // A shorter row takes as much of the cache, with the cells around it.
 constexpr Index kShortestRow = 170;
@@ -66,7 +67,8 @@ void Sweep::cut_into_tiles() {
   const bool is_solid = setting_.grid.first_axis == 0;
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
                      std::max(piece_.hull.extent(2), kShortestRow);
-  tiles_in_plane_ = cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows);
+  tiles_in_plane_ =
+      cut(1, is_solid ? static_cast<Index>(std::sqrt(rows / kPlanesForEachRow)) : rows);
   tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 

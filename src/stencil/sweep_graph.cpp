@@ -8,9 +8,8 @@ void SweepGraph::PlannedStage::for_each_near(const Box3& box, auto visit) {
   }
 }
 
-void SweepGraph::open(const Leg& leg, const Box3& box) {
+void SweepGraph::open(const Leg& leg, const Grain& grain) {
   const core::RawRules& rules = *setting_.rules;
-  const Grain grain = grain_for(setting_.grid, box, threads_.count(), rules.rests != nullptr);
   const Index count = stages_.contains(leg.first) ? 0 : ceiling_of(leg.steps, grain.steps);
   for (Index number = 0; number < count; ++number) {
     const Leg steps = part_of(leg, count, number);

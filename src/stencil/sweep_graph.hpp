@@ -12,8 +12,8 @@ class SweepGraph {
   SweepGraph(const Setting& setting, RestMap& rest_map, Threads& threads)
       : setting_(setting), rest_map_(rest_map), threads_(threads) {}
 
-  // Cuts a leg into stages that suit the box, unless it has them. It asks which steps are watched.
-  void open(const Leg& leg, const Box3& box);
+  // Cuts a leg into stages, unless it has them. It asks which steps are watched.
+  void open(const Leg& leg, const Grain& grain);
 
   // A zone of an open leg, after all zones from which it follows.
   void add(const Leg& leg, const Zone& zone, Task::Priority priority);

@@ -8,7 +8,7 @@ from osgeo import gdal, osr
 
 from flood_scenarios import CELL, NODATA, NORTH, NORTH_UP, UTM, WEST
 from flood_scenarios import gauge_series, read_raster, read_table, write_raster
-from local_cluster import program, run
+from local_cluster import program, run, wait_until
 from small_flood import GROUND, INFLOW, Folder, gauge
 
 RECORD = '["greatest_level", "peak_time", "time_flooded", "gauge_speed"]'
@@ -150,19 +150,22 @@ def test_the_map_tells_flooded_land_from_the_sea(folder, settings):
 
 
 def test_records_and_netcdf_have_the_same_bytes_through_a_crash(folder, start_job):
-    write_raster(folder.path / "dem.tif", np.random.default_rng(2).random((24, 300)))
+    write_raster(folder.path / "dem.tif", np.random.default_rng(2).random((12, 300)))
     sections = INFLOW + '[[outflow]]\nedge = "east"\nslope = 0.01\n'
     sections += "".join(
-        gauge(f'"{n}"', WEST + 10 * n + 5, NORTH - n % 24 * 10 - 5) for n in range(300)
+        gauge(f'"{n}"', WEST + 10 * n + 5, NORTH - n % 12 * 10 - 5) for n in range(300)
     )
     settings = {"duration": 800, "gauge_every": 100, "frame_every": 400, "initial_level": 0.7}
+    settings["time_step"] = 0.02  # so that it lasts
     folder.program = "polder-flood"
     digest = folder.outcome(sections, start=START, record=RECORD, netcdf="true", **settings)[0]
     out = folder.path / "cluster"
-    forecast = program("polder-flood"), folder.path / "scenario.toml", "--exchange-every", 20
-    job = start_job("--shape 2x3 --local 6 --spares 1", *forecast, "--out", out)
-    job.wait_for_superstep(20)
+    forecast = program("polder-flood"), folder.path / "scenario.toml"
+    job = start_job("--shape 3 --local 3 --spares 1", *forecast, "--out", out)
+    table = out / "balance.csv"
+    wait_until(lambda: table.exists() and len(read_table(table)) > 1, "a second report")
     with job.held():
+        job.wait_for_superstep(0)
         job.crash_in_pod(0)
     assert job.finish().digest == digest and job.status()["pods"][0]["rollbacks"] > 0
     for name in "results.nc", "frames.nc", "gauges.csv", "map.png":

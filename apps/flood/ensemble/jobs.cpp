@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kFailed = 1;
+constexpr int kRefused = 2;
 constexpr int kHalted = 75;
 
 std::string path_of(const std::string& program) {
@@ -52,6 +53,12 @@ int run_each(std::span<const Member> members, const std::function<int(const Memb
     tell({fmt::format("member {} of {}: {}", number++, members.size(), member.name)});
     const int status = run(member);
     if (status == kHalted) tell({"the ensemble has halted. The same command resumes it"});
+    if (status == kRefused) {
+      tell(
+          {fmt::format("to begin only this member afresh, delete {:?} in the folder of the jobs. "
+                       "--start-over would run all members again",
+                       member.name)});
+    }
     if (status != 0 && status != kFailed) return status;
     if (status == kFailed) failed.push_back(member.name);
   }

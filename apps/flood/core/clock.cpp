@@ -45,6 +45,10 @@ constexpr Index kPeriodGrowth = 4;
 constexpr Index kWaryGrowth = 2;      // once any period has been taken back
 constexpr double kMostChange = 0.05;  // of the pace, that one period should see
 
+// Only a review can begin short steps, which such water is likely to need.
+constexpr float kDepthOfSea = 100;  // m
+constexpr Index kFirstPeriodAtSea = 4;
+
 // The share of the scheme's limit that a guess aims at.
 constexpr double kAim = 0.95;
 
@@ -106,6 +110,7 @@ Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
   if (problem.time_step) return;
   needed_pace_ = pace_for(problem, water);
   begin_period(needed_pace_, kLeastPeriod);
+  if (water.speed > survey_at_rest(kDepthOfSea).speed) period_steps_ = kFirstPeriodAtSea;
 }
 
 bool Clock::finished(const Problem& problem) const {

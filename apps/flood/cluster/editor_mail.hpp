@@ -68,9 +68,7 @@ class EditorMail {
       if (step.rank() % circle.gap == 0) parcels[circle.first] = std::move(own);
       return swap(step, parcels, {});
     }
-    const Values others = swap(step, parcels, circle.others());
-    own.insert(own.end(), others.begin(), others.end());
-    return own;
+    return swap(step, parcels, circle.others(), std::move(own));
   }
 
   static Values spread(const polder::Step& step, const Circle& circle, const Values& values) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/block_owners.hpp"
+#include "core/mix.hpp"
 #include "core/parallel.hpp"
 #include "core/problem.hpp"
 
@@ -61,6 +62,14 @@ struct Plan {
   std::vector<BlockPlace> places;
   std::vector<std::int32_t> turns;  // -1 for the editor's own
 };
+
+// Neighbouring blocks would all go through one pod's first worker, while the others wait.
+std::vector<std::size_t> scattered(std::size_t count) {
+  std::vector<std::size_t> blocks(count);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  std::ranges::sort(blocks, {}, mix);
+  return blocks;
+}
 
 // One of the planes that lie end to end from there.
 template <class T>
@@ -190,10 +199,11 @@ class ResultWriter::Writing {
     }
     plan.places = results_().place(sizes);
     Index sent = 0;
-    for (const Label& label : plan.labels) {
-      const bool is_sent = owners_.owner(label.block) != kEditor;
-      plan.turns.push_back(is_sent ? static_cast<std::int32_t>(sent / kMostTurnBytes) : -1);
-      if (is_sent) sent += label.body_size;
+    plan.turns.assign(count, -1);
+    for (const std::size_t block : scattered(count)) {
+      if (owners_.owner(static_cast<Index>(block)) == kEditor) continue;
+      plan.turns[block] = static_cast<std::int32_t>(sent / kMostTurnBytes);
+      sent += plan.labels[block].body_size;
     }
     return plan;
   }

@@ -11,17 +11,21 @@ namespace flood {
 inline constexpr int kEditor = 0;
 
 // Passes the superstep's boundary. Sends each of `parcels` to its rank, and returns those of the
-// `sources` end to end, in order of rank. No worker sends to itself.
+// `sources` end to end, in order of rank, behind `received`. No worker sends to itself.
 template <class T>
 std::vector<T> swap(const polder::Step& step, const std::map<int, std::vector<T>>& parcels,
-                    std::span<const int> sources) {
+                    std::span<const int> sources, std::vector<T> received = {}) {
   std::vector<polder::core::Packet> packets;
   for (const auto& [rank, values] : parcels) {
     packets.push_back({rank, {std::as_bytes(std::span(values))}});
   }
   step.untyped().begin_swap(step.step_id(), packets, sources);
-  std::vector<T> received;
-  for (const polder::core::Packet& packet : step.untyped().end_swap(step.step_id())) {
+  packets = step.untyped().end_swap(step.step_id());
+  std::size_t count = received.size();
+  for (const polder::core::Packet& packet : packets)
+    count += packet.parts.front().size() / sizeof(T);
+  received.reserve(count);
+  for (const polder::core::Packet& packet : packets) {
     const polder::core::Bytes bytes = packet.parts.front();
     const std::size_t before = received.size();
     received.resize(before + bytes.size() / sizeof(T));

@@ -2,6 +2,7 @@
 // Usage: example-heat3d [SIZE [STEPS]]
 #include <fmt/core.h>
 
+#include <atomic>
 #include <bit>
 #include <polder/polder.hpp>
 #include <polder/stencil.hpp>
@@ -30,21 +31,26 @@ int main(int argc, char** argv) {
   const auto digest = job.state<std::uint64_t>("digest");
 
   for (auto& step : job.once()) {
-    block.own(step).set(heat, [](Index z, Index y, Index x) {
-      return static_cast<float>(1 + (z / 16 + y / 24 + x / 40) % 5);
+    block.own(step, [&](const polder::Slice<3>& part) {
+      part.set(heat, [](Index z, Index y, Index x) {
+        return static_cast<float>(1 + (z / 16 + y / 24 + x / 40) % 5);
+      });
     });
   }
 
   block.advance(steps, [&](const polder::Slice<3>& slice) { diffuse(slice, heat); });
 
   for (auto& step : job.once()) {
-    const auto own = block.own(step);
-    std::uint64_t sum = 0;
-    own.for_each_cell([&, cells = own.read(heat)](Index z, Index y, Index x) {
-      const std::uint64_t weight = 2 * ((z * size + y) * size + x) + 1;
-      sum += weight * std::bit_cast<std::uint32_t>(cells(z, y, x));
+    std::atomic<std::uint64_t> total = 0;
+    block.own(step, [&](const polder::Slice<3>& part) {
+      std::uint64_t sum = 0;
+      part.for_each_cell([&, cells = part.read(heat)](Index z, Index y, Index x) {
+        const std::uint64_t weight = 2 * ((z * size + y) * size + x) + 1;
+        sum += weight * std::bit_cast<std::uint32_t>(cells(z, y, x));
+      });
+      total += sum;
     });
-    step.sum(digest, sum);
+    step.sum(digest, total.load());
   }
   if (job.rank() == 0) job.print(fmt::format("digest {:016x}", job.get(digest)));
 }

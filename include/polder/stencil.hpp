@@ -291,6 +291,11 @@ class Stencil {
   // The rules of a view apply: no inner loop may follow in this superstep.
   Slice<N> own(const Step& step) const { return Slice<N>(core_->own(step.step_id())); }
 
+  // The same cells in parts, which all of this worker's threads visit at once.
+  void own(const Step& step, const std::function<void(const Slice<N>&)>& visit) const {
+    core_->own_in_parts(step.step_id(), untyped(visit));
+  }
+
   // Takes so many steps, in supersteps of the job. Call it where a loop of the job
   // could stand. Returns the steps that it took, which are fewer only if a review has ended it.
   Index advance(Index steps, const Rules<N>& rules,

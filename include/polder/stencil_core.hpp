@@ -195,6 +195,7 @@ class Stencil {
   virtual void inherit(std::size_t field, std::string_view saved_as) = 0;
   virtual std::optional<Advanced> advance_of(const Predecessor& old) = 0;
   virtual RawSlice own(StepId step) = 0;
+  virtual void own_in_parts(StepId step, const std::function<void(const RawSlice&)>& visit) = 0;
   virtual Index advance(Index steps, const RawRules& rules, Site site) = 0;
   virtual void keep(StepId step) = 0;
   virtual void revert(StepId step) = 0;

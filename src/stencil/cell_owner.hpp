@@ -30,6 +30,7 @@ class CellOwner {
   const Box3& box() const { return itinerary_.own.box; }
   void lay_out() { hold(box()); }
   core::RawSlice own();
+  Threads& threads() { return threads_; }
   void load_constants() { storage_.load_constants(); }
 
   // Once cells may have changed. Any thread may call it.

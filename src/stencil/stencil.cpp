@@ -169,6 +169,20 @@ class Stencil : public core::Stencil,
     return slice;
   }
 
+  void own_in_parts(core::StepId step,
+                    const std::function<void(const core::RawSlice&)>& visit) override {
+    constexpr Index kCellsInPart = 1 << 20;  // or threads would wait for the same fresh huge page
+    const core::RawSlice whole = own(step);
+    const std::vector<Box3> parts = bands_of(whole.box, kCellsInPart);
+    const auto visit_part = [&](std::size_t number) {
+      core::RawSlice part = whole;
+      part.box = part.owned = parts[number];
+      visit(part);
+    };
+    if (owner_) return owner_->threads().for_each(parts.size(), visit_part);
+    for (std::size_t number = 0; number < parts.size(); ++number) visit_part(number);
+  }
+
   Index advance(Index steps, const core::RawRules& rules, core::Site site) override {
     check(steps, rules);
     take_inheritance();

@@ -73,6 +73,20 @@ TEST(Own, SetsEachCellOnceInPlace) {
   }
 }
 
+TEST(Own, GivesEachCellOnceInParts) {
+  const auto hub = run_and_replay("2", [](Job& job) {
+    Stencil<2> grid(job, "grid", {2000, 1500}, 1);
+    const auto water = grid.field<std::uint8_t>();
+    for (auto& step : job.once()) {
+      grid.own(step, [&](const Slice<2>& part) {
+        part.set(water, [now = part.read(water)](Index y, Index x) { return now(y, x) + 1; });
+      });
+    }
+    print_sum(job, grid, [&](const Slice<2>& own) { return own.read(water); });
+  });
+  EXPECT_THAT(hub->lines, ElementsAre("3000000"));
+}
+
 TEST(Own, InASuperstepThatLeavesItsLoopChangesNothingAgain) {
   const auto hub = run_and_replay("2x2", [](Job& job) {
     Stencil<2> grid(job, "grid", {10, 10}, 1);

@@ -14,7 +14,12 @@ constexpr Index kPaddingCells = 64;  // for vector loads, whatever the element's
 
 // A window has room to move by one part in so many, before its rows must be laid out anew.
 constexpr Index kRoomShare = 12;
-constexpr Index kMostWaste = 2;
+
+// They are also laid out anew once they take one part in so many more than they then would.
+constexpr Index kWasteShare = 5;
+
+// A cut may come back, so pages are kept for one part in so many before the window, and after it.
+constexpr Index kKeptShare = 16;
 
 // Strides of an odd number of lines keep a tile's rows out of each other's way in the cache.
 Index odd_lines(Index cells) { return (ceiling_of(cells, kAlignedCells) | 1) * kAlignedCells; }
@@ -47,6 +52,11 @@ bool FieldStorage::Frame::fits(const Box3& window) const {
          addressing.offset(window.begin) >= 0 && addressing.offset(last_of(window)) < capacity;
 }
 
+Index FieldStorage::Frame::span_of(const Box3& window) const {
+  return window.empty() ? 0
+                        : addressing.offset(last_of(window)) + 1 - addressing.offset(window.begin);
+}
+
 FieldStorage::Frame FieldStorage::frame_for(const Box3& window) const {
   const auto room = [&](std::size_t axis) {
     return may_move_ ? window.extent(axis) / kRoomShare * (axis == grid_.first_axis ? 2 : 1) : 0;
@@ -60,14 +70,15 @@ FieldStorage::Frame FieldStorage::frame_for(const Box3& window) const {
 
 bool FieldStorage::has_room_for(const Box3& cells) const {
   const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));
-  return frame_ && frame_->fits(window) &&
-         frame_->capacity <= kMostWaste * frame_for(window).capacity;
+  const Index snug = frame_for(window).span_of(window);
+  return frame_ && frame_->fits(window) && frame_->span_of(window) <= snug + snug / kWasteShare;
 }
 
 void FieldStorage::hold(const Box3& cells) {
   const Box3 kept = overlap(cells, cells_);
   const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));  // beyond the grid too
   if (!has_room_for(cells)) reframe(frame_for(window), kept);
+  release_far_from(window);
   cells_ = cells;
   networks_.hold(cells);
   const Box3 inside = overlap(window, grid_.limits());
@@ -98,12 +109,7 @@ void FieldStorage::reframe(const Frame& frame, const Box3& kept) {
       copy_if_different(cells + from * size, cells + to * size, kept.extent(2) * size);
     }
   });
-  const bool is_wasteful = kMostWaste * frame.capacity < capacity_;
   frame_ = frame;
-  if (is_wasteful) {
-    capacity_ = 0;
-    fit_buffers(frame.capacity);
-  }
 }
 
 // Buffers start at different places in a page, or the same cell of each would share a cache set.
@@ -122,6 +128,21 @@ void FieldStorage::fit_buffers(Index capacity) {
     buffers_[0].push_back(take(field));
     const bool is_stepped = fields_[field].kind == core::FieldKind::kStepped;
     buffers_[1].push_back(is_stepped ? take(field) : buffers_[0].back());
+  }
+}
+
+void FieldStorage::release_far_from(const Box3& window) {
+  const Index span = frame_->span_of(window);
+  const Index first = window.empty() ? 0 : frame_->addressing.offset(window.begin);
+  const Index begin = std::max<Index>(first - span / kKeptShare, 0);
+  const Index end = std::min(first + span + span / kKeptShare, capacity_);
+  auto pages = pages_.begin();
+  for (std::size_t field = 0; field < fields_.size(); ++field) {
+    const std::size_t size = element_bytes(field);
+    const std::size_t count = fields_[field].kind == core::FieldKind::kStepped ? 2 : 1;
+    for (const std::vector<std::byte*>& buffers : std::span(buffers_).first(count)) {
+      pages++->keep_only(buffers[field] + begin * size, buffers[field] + end * size);
+    }
   }
 }
 

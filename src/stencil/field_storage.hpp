@@ -51,12 +51,14 @@ class FieldStorage {
     Index capacity = 0;  // elements of each buffer
 
     bool fits(const Box3& window) const;
+    Index span_of(const Box3& window) const;  // in elements, from its first cell to its last
   };
 
   void for_each_stepped_row(const core::RawSlice& cells, auto visit) const;
   Frame frame_for(const Box3& window) const;
   void reframe(const Frame& frame, const Box3& kept);
   void fit_buffers(Index capacity);
+  void release_far_from(const Box3& window);
   void set_outside(const Box3& box) const;
 
   Grid grid_;

@@ -5,14 +5,25 @@
 #include <new>
 
 namespace polder::stencil {
+namespace {
+
+constexpr std::size_t kHugePageBytes = 2 << 20;
+
+}  // namespace
 
 Pages::~Pages() {
   if (data_ != nullptr) ::munmap(data_, size_);
 }
 
+void Pages::keep_only(const std::byte* begin, const std::byte* end) {
+  const std::size_t first = (begin - data_) / kHugePageBytes * kHugePageBytes;
+  const std::size_t after = ((end - data_) / kHugePageBytes + 1) * kHugePageBytes;
+  if (first > 0) ::madvise(data_, first, MADV_DONTNEED);
+  if (after < size_) ::madvise(data_ + after, size_ - after, MADV_DONTNEED);
+}
+
 void Pages::resize(std::size_t bytes) {
   // Each row of a tile would be in another small page. Linux aligns a multiple of the huge ones.
-  constexpr std::size_t kHugePageBytes = 2 << 20;
   if (bytes > kHugePageBytes)
     bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
   void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,

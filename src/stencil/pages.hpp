@@ -15,6 +15,9 @@ class Pages {
   // It may move. Throws std::bad_alloc.
   void resize(std::size_t bytes);
 
+  // Gives back the whole huge pages outside these bytes. They are zeros again.
+  void keep_only(const std::byte* begin, const std::byte* end);
+
   std::byte* data() const { return data_; }
   std::size_t size() const { return size_; }
 

@@ -18,6 +18,9 @@ constexpr Index kPlanesForEachRow = 4;  // so that the planes around a cell stay
 // A shorter row takes as much of the cache, with the cells around it.
 constexpr Index kShortestRow = 170;
 
+// A kernel with a long reach works on the cells around its box too.
+constexpr Index kLeastReachesInTile = 6;
+
 // At a block that has moved, since each look may be a call into an interpreter.
 constexpr Index kStepsBetweenLooks = 128;
 
@@ -67,8 +70,8 @@ void Sweep::cut_into_tiles() {
   const bool is_solid = setting_.grid.first_axis == 0;
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
                      std::max(piece_.hull.extent(2), kShortestRow);
-  tiles_in_plane_ =
-      cut(1, is_solid ? static_cast<Index>(std::sqrt(rows / kPlanesForEachRow)) : rows);
+  tiles_in_plane_ = cut(1, is_solid ? static_cast<Index>(std::sqrt(rows / kPlanesForEachRow))
+                                    : std::max(rows, kLeastReachesInTile * setting_.grid.reach));
   tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 

@@ -38,23 +38,19 @@ void Recorder::record(const Slice& slice, const Plane<const float>& depth, const
   kernel::record_peaks(depth, peaks, window_of(slice.owned()), problem_.arrival_depth,
                        static_cast<float>(tick.end()));
   if (moved == Volumes{}) return;
-  const std::scoped_lock lock(mutex_);
-  noted_[slice.step()].add_moved(tick.report, moved);
+  noted_.note(slice.step(), [&](Ledger& noted) { noted.add_moved(tick.report, moved); });
 }
 
 void Recorder::measure(const Slice& slice, const Tick& tick) {
   Ledger readings;
   readings.add_readings(tick.report, problem_, meters_, fields_.ground(slice), fields_.water(slice),
                         fields_.nodes(slice), window_of(slice.owned()));
-  const std::scoped_lock lock(mutex_);
-  noted_[slice.step()].add(readings);
+  noted_.note(slice.step(), [&](Ledger& noted) { noted.add(readings); });
 }
 
 void Recorder::settle(const polder::Step& step, Index steps, Index end) {
   Ledger due;
-  for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
-    due.add(noted_.begin()->second);
-  }
+  noted_.take_before(end, [&](const Ledger& noted) { due.add(noted); });
   const std::vector<Ledger::Entry> noted = due.entries(steps);
   if (noted.empty()) return;
   std::vector<Ledger::Entry> entries = step.get(settled_);
@@ -63,7 +59,7 @@ void Recorder::settle(const polder::Step& step, Index steps, Index end) {
 }
 
 void Recorder::adopt(const polder::Step& step, const Ledger& ledger) {
-  noted_[0].add(ledger);
+  noted_.note(0, [&](Ledger& noted) { noted.add(ledger); });
   settle(step, kLongAgo);
 }
 

@@ -2,10 +2,10 @@
 
 #include <limits>
 #include <map>
-#include <mutex>
 
 #include "cluster/fields.hpp"
 #include "cluster/result_writer.hpp"
+#include "cluster/step_notes.hpp"
 #include "core/clock.hpp"
 #include "core/ledger.hpp"
 
@@ -65,8 +65,7 @@ class Recorder {
   EditorMail<Ledger::Entry> mail_;
   ResultWriter writer_;
 
-  std::mutex mutex_;
-  std::map<Index, Ledger> noted_;  // by the slice's step
+  StepNotes<Ledger> noted_;  // by the slice's step
 };
 
 }  // namespace flood

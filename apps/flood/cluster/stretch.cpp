@@ -89,17 +89,15 @@ void Stretch::note(const Slice& slice, const Tick& tick, const Survey& survey) {
     depths.emplace().add(fields_.next_water(slice).depth, window_of(slice.owned()),
                          problem_.dry_depth);
   }
-  const std::scoped_lock lock(mutex_);
-  Evidence& noted = noted_[slice.step()];
-  noted.survey = noted.survey | survey;
-  if (depths) noted.depths += *depths;
+  noted_.note(slice.step(), [&](Evidence& noted) {
+    noted.survey = noted.survey | survey;
+    if (depths) noted.depths += *depths;
+  });
 }
 
 void Stretch::settle(const polder::Step& step, Index end) {
   Evidence found = step.get(found_);
-  for (; !noted_.empty() && noted_.begin()->first < end; noted_.erase(noted_.begin())) {
-    found += noted_.begin()->second;
-  }
+  noted_.take_before(end, [&](const Evidence& noted) { found += noted; });
   if (terms(end - 1)) has_reached_(terms(end - 1)->tick.end());
   prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
   step.set(found_, found);

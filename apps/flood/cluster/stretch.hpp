@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
 #include "cluster/recorder.hpp"
+#include "cluster/step_notes.hpp"
 #include "core/model.hpp"
 
 namespace flood {
@@ -41,8 +41,7 @@ class Stretch {
   std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
   bool has_advanced_ = false;
-  std::mutex mutex_;
-  std::map<Index, Evidence> noted_;  // likewise
+  StepNotes<Evidence> noted_;
 };
 
 }  // namespace flood

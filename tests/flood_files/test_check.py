@@ -78,3 +78,17 @@ def test_the_demo_breaks_its_levee_only_when_the_surge_meets_the_flood(tmp_path)
     assert is_flooded and steps_in(check(example).stdout) == pytest.approx(steps, rel=0.2)
     assert not forecast("--set", "inflow.discharge=300")[1]
     assert not forecast("--set", "wind.factor=0", "--set", "pressure.factor=0")[1]
+
+
+def test_a_flood_that_has_yet_to_spread_has_done_less_work_than_time(tmp_path, start_job):
+    write_raster(tmp_path / "dem.tif", np.zeros((500, 500)))
+    keys = 'terrain = "dem.tif"\nmanning = 0.04\nduration = 100000\ntime_step = 0.01\n'
+    (tmp_path / "scenario.toml").write_text(keys + INFLOW)
+    forecast = program("polder-flood"), tmp_path / "scenario.toml", "--out", tmp_path / "out"
+    job = start_job("--shape 2x1 --local 2 --protect off", *forecast)
+
+    def allows_for_it(status):
+        done = status["fraction_done"]
+        return done and done < 0.3 * status["progress"]["now"] / 100_000
+
+    assert job.wait_for(allows_for_it, "a share of the work")["seconds_left"] > 0

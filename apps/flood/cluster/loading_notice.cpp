@@ -12,16 +12,20 @@
 namespace flood {
 
 struct LoadingNotice::Progress {
-  void note_cells(std::string_view of, std::size_t count) {
+  void note_cells(std::string_view input, std::size_t count) {
     const std::scoped_lock lock(mutex);
-    const double before = std::exchange(cells[of], cells[of] + static_cast<double>(count));
-    // What goes beyond that is read again for a check.
-    if (before < own_cells) newest = {of, cells[of] / own_cells};
+    if (own_cells > 0) raise(input, shares[input] + static_cast<double>(count) / own_cells);
   }
 
-  void note_share(std::string_view of, double share) {
+  void note_share(std::string_view input, double share) {
     const std::scoped_lock lock(mutex);
-    newest = {of, share};
+    raise(input, share);
+  }
+
+  // What is read again is no progress.
+  void raise(std::string_view input, double share) {
+    if (std::min(share, 1.0) > shares[input])
+      newest = {input, shares[input] = std::min(share, 1.0)};
   }
 
   void tell_until(const std::stop_token& stop) {
@@ -34,16 +38,15 @@ struct LoadingNotice::Progress {
       const auto [input, share] = std::exchange(newest, {});
       lock.unlock();
       waited += gap;
-      tell({fmt::format(
-          "loading for {} s: {}", waited.count(),
-          input.empty() ? "checks, and other machines"
-                        : fmt::format("{:.0f}% of the {}", 100 * std::min(share, 1.0), input))});
+      tell({fmt::format("loading for {} s: {}", waited.count(),
+                        input.empty() ? "checks, and other machines"
+                                      : fmt::format("{:.0f}% of the {}", 100 * share, input))});
     }
   }
 
   std::mutex mutex;
   double own_cells = 0;
-  std::map<std::string_view, double> cells;    // that have been read, by input
+  std::map<std::string_view, double> shares;   // that have been read, by input
   std::pair<std::string_view, double> newest;  // since the last line: an input, and its share
 };
 
@@ -68,7 +71,7 @@ Problem LoadingNotice::watched(Problem problem) const {
   for (RainGrid& rain : problem.rain_grids) {
     rain.rates = [read = rain.rates, periods = static_cast<double>(rain.times.size() - 1),
                   progress = progress_](std::size_t period, std::span<const PixelRun> pixels) {
-      progress->note_share("rain", static_cast<double>(period) / periods);
+      progress->note_share("rain", static_cast<double>(period + 1) / periods);
       return read(period, pixels);
     };
   }

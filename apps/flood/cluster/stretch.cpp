@@ -84,20 +84,17 @@ void Stretch::step_slice(const Slice& slice) {
 }
 
 void Stretch::note(const Slice& slice, const Tick& tick, const Survey& survey) {
-  std::optional<Soundings> depths;
-  if (tick.is_sounded) {
-    depths.emplace().add(fields_.next_water(slice).depth, window_of(slice.owned()),
-                         problem_.dry_depth);
-  }
-  noted_.note(slice.step(), [&](Evidence& noted) {
-    noted.survey = noted.survey | survey;
-    if (depths) noted.depths += *depths;
+  surveys_.note(slice.step(), [&](Survey& noted) { noted = noted | survey; });
+  if (!tick.is_sounded) return;
+  soundings_.note(slice.step(), [&](Soundings& noted) {
+    noted.add(fields_.next_water(slice).depth, window_of(slice.owned()), problem_.dry_depth);
   });
 }
 
 void Stretch::settle(const polder::Step& step, Index end) {
   Evidence found = step.get(found_);
-  noted_.take_before(end, [&](const Evidence& noted) { found += noted; });
+  surveys_.take_before(end, [&](const Survey& noted) { found.survey = found.survey | noted; });
+  soundings_.take_before(end, [&](const Soundings& noted) { found.depths += noted; });
   if (terms(end - 1)) has_reached_(terms(end - 1)->tick.end());
   prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
   step.set(found_, found);

@@ -41,7 +41,8 @@ class Stretch {
   std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
   bool has_advanced_ = false;
-  StepNotes<Evidence> noted_;
+  StepNotes<Survey> surveys_;
+  StepNotes<Soundings> soundings_;
 };
 
 }  // namespace flood

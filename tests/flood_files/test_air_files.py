@@ -6,6 +6,7 @@ import xarray
 from osgeo import osr
 
 from flood_scenarios import UTM, read_raster, write_raster
+from local_cluster import program, run
 from small_flood import Folder
 
 # Cells of 1 km, 200 km east of their zone's middle. The true north lies 2.4 degrees to the left.
@@ -190,3 +191,24 @@ def test_live_grids_must_cover_the_run_at_first(folder):
     wind = grids("wind", ", live = true", east="u", north="v")
     assert_alike(folder, wind, WIND)
     assert "its grids run from" in folder.refusal(wind, **SETTINGS | {"duration": 4000})
+
+
+def test_a_newer_version_replaces_only_the_times_that_it_spans(folder):
+    def run_with(seconds, speeds, more=", live = true"):
+        axes = DEGREES | {"time": ("time", seconds, {"units": "s"})}
+        write(folder, axes, ff=(np.array(speeds)[:, None, None], {"units": "m/s"}))
+        return folder.run(
+            grids("wind", more, speed="ff") + "direction = 270\n", **SETTINGS | {"gauge_every": 20}
+        )
+
+    merged = run_with([0, 1000, 1200, 2400, 3600], [5, 5, 30, 20, 7], more="").digest
+    assert "has no wind speed" in run_with([0, 1800, 3600], [5, 6, np.nan]).stderr
+    assert run_with([0, 1000, 1800, 3600], [5, 5, 6, 7]).digest != merged
+    record = (folder.out / "forcing_used.csv").read_text()
+    before = set((folder.path / "air.nc.versions").iterdir())
+    run_with([1200, 2400], [30, 20])
+    [newer] = set((folder.path / "air.nc.versions").iterdir()) - before
+    (folder.path / "used.csv").write_text(f"{record}1,1,0,{newer.stem},air.nc\n")
+    repeat = "--repeat", folder.path / "used.csv", "--out", folder.out
+    result = run(program("polder-flood-serial"), folder.path / "scenario.toml", *repeat)
+    assert result.digest == merged

@@ -14,6 +14,7 @@ from flood_scenarios import NORTH, UTM, WEST, read_table, write_raster
 from local_cluster import program, run, wait_until
 
 CELL, HALF, END = 20, 500, 1000
+FAR_OFF, LONGEST_PERIOD = 10**6, 2000
 CLUSTER = "--shape 2x3 --local 6 --spares 1"
 
 
@@ -28,13 +29,13 @@ def write_inputs(folder):
     bed[:, 52:54] = 2.5
     bed[20:23, :9] = -300
     write_raster(folder / "dem.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
-    (folder / "tide.csv").write_text(f"0,0\n{END},1.6\n")
+    (folder / "tide.csv").write_text(f"0,0\n{END},1.6\n{FAR_OFF},1.6\n")
     line = [[*at(-1, 31), 1.3], [*at(25, 39), 2], [*at(49, 33), 1.6]]
     (folder / "levee.json").write_text(json.dumps({"type": "LineString", "coordinates": line}))
     run("ogr2ogr", "-a_srs", f"EPSG:{UTM}", folder / "levee.gpkg", folder / "levee.json")
-    (folder / "gate.csv").write_text(f"0,-5\n{END},-2\n")
+    (folder / "gate.csv").write_text(f"0,-5\n{END},-2\n{FAR_OFF},-2\n")
     axes = {
-        "time": ("time", np.linspace(0, 1200, 7), {"units": "s"}),
+        "time": ("time", [*range(0, 1200, 200), FAR_OFF], {"units": "s"}),
         "lat": 51.43 + 0.005 * np.arange(8),
         "lon": 2.99 + 0.005 * np.arange(9),
     }
@@ -85,8 +86,8 @@ def forecast(file, name="polder-flood"):
     return program(name), file, "--out", file.with_suffix(f".{name}")
 
 
-def assert_as_serial(result, file):
-    assert result.digest == run(*forecast(file, "polder-flood-serial")).digest
+def assert_as_serial(result, file, *options):
+    assert result.digest == run(*forecast(file, "polder-flood-serial"), *options).digest
     assert results(forecast(file)[-1]) == results(forecast(file, "polder-flood-serial")[-1])
 
 
@@ -94,11 +95,6 @@ def assert_as_serial(result, file):
 def folder(tmp_path):
     write_inputs(tmp_path)
     return tmp_path
-
-
-def start_slowly(start_job, file):
-    """It waits for the disks in each of 300 supersteps, so it cannot end while its status lags."""
-    return start_job(f"{CLUSTER} --save-every job=1", *forecast(file))
 
 
 def crash(job, pod):
@@ -110,26 +106,39 @@ def crash(job, pod):
     job.wait_for(lambda now: now["pods"][pod]["rollbacks"], "a rollback")
 
 
-def stop_and_finish(start_job, job, file):
+def offer(job, path, weather, answer):
+    weather.to_netcdf(path.with_name("new.nc"), engine="scipy")
+    path.with_name("new.nc").rename(path)
+    wait_until(lambda: answer in job.stderr, answer)
+
+
+def test_it_comes_through_newer_weather_crashes_and_a_resume(folder, start_job):
+    def live(duration):
+        file = scenario(folder, "live", duration)
+        file.write_text(file.read_text().replace('variable = "u"', 'variable = "u", live = true'))
+        file.write_text(file.read_text().replace('east = {file = "air', 'east = {file = "east'))
+        return file
+
+    # It cannot end until its resume gives it a shorter duration.
+    file, east = live(FAR_OFF), shutil.copy(folder / "air.nc", folder / "east.nc")
+    job = start_job(CLUSTER, *forecast(file))
+    job.wait_for(lambda now: now["progress"] and now["progress"]["now"] > 140, "the first breach")
+    crash(job, 1)
+    weather = xarray.load_dataset(east, decode_times=False)
+    offer(job, east, weather.roll(lat=1), "took the new east.nc")
+    crash(job, 0)
     job.launcher.send_signal(signal.SIGTERM)
     assert job.finish().status == 75
-    job = start_job(CLUSTER, *forecast(file), directory=job.directory)
+
+    end = round(job.status()["progress"]["now"]) + LONGEST_PERIOD + END
+    options = f"{CLUSTER} --accept-changed-inputs"
+    job = start_job(options, *forecast(live(end)), directory=job.directory)
     result = job.finish()
     assert job.status()["resumed_from"]
-    return result
+    assert_as_serial(result, file, "--repeat", forecast(file)[-1] / "forcing_used.csv")
 
-
-def test_it_comes_through_crashes_and_a_resume(folder, start_job):
-    file = scenario(folder, "whole")
-    job = start_slowly(start_job, file)
-    job.wait_for(lambda now: now["progress"] and now["progress"]["now"] > 140, "the first breach")
-    crash(job, 0)
-    crash(job, 1)
-    result = stop_and_finish(start_job, job, file)
-    assert_as_serial(result, file)
-
-    # With one step for all, the trench would need 4,200.
-    assert int(re.findall(r"steps (\d+)", result.stdout)[0]) < 1200
+    # With one step for all, the trench would need four a second.
+    assert int(re.findall(r"steps (\d+)", result.stdout)[0]) < end
     rows = read_table(forecast(file)[-1] / "structures.csv")
     assert len({row["structure"] for row in rows if abs(float(row["discharge"])) > 0.1}) == 7
     assert float(rows[-2]["opened"]) < 140
@@ -165,27 +174,3 @@ def test_a_hot_start_with_local_steps_may_lose_a_structure(folder, start_job):
         read_table(folder / f"{name}.polder-flood/structures.csv") for name in ("first", "second")
     )
     assert before[-3:] == after[3:6] and float(after[3]["volume"]) > 0 and after[4]["opened"]
-
-
-def test_newer_weather_is_taken_through_a_crash_and_can_be_repeated(folder, start_job):
-    file = scenario(folder, "live")
-    file.write_text(file.read_text().replace('"air.nc"', '"air.nc", live = true'))
-    first, out = xarray.load_dataset(folder / "air.nc", decode_times=False), forecast(file)[-1]
-    unchanged = run(*forecast(file)[:-1], folder / "unchanged").digest
-    job = start_slowly(start_job, file)
-
-    def offer(weather, answer):
-        with job.held():
-            weather.to_netcdf(folder / "new.nc", engine="scipy")
-            (folder / "new.nc").rename(folder / "air.nc")
-        wait_until(lambda: answer in job.stderr or job.launcher.poll() is not None, answer)
-        assert answer in job.stderr
-
-    wait_until((out / "balance.csv").exists, "the first row")
-    offer(first.where(first.time < 1000), "has no pressure")
-    offer(first.isel(time=[0, 1]).assign_coords(time=first.time[4:6]), "took the new air.nc")
-    crash(job, 0)
-    digest = stop_and_finish(start_job, job, file).digest
-    assert digest != unchanged
-    repeat = *forecast(file, "polder-flood-serial"), "--repeat", out / "forcing_used.csv"
-    assert run(*repeat).digest == digest

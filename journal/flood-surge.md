@@ -27,7 +27,7 @@ Seconds of processor time for 600 steps of a million wet cells, on one core of a
 | grids with pixels of 5 cells | 14.2, 13.9, 13.6 |
 
 The first two rows have the same digest. Four more pairs, in the other order, differed by -0.4 to 2.4%, and a profile gives the new tests 0.1% of the time.
-The last row is the cost of nodes that are worked out one at a time. We left it, since cells so coarse make small grids.
+The last row is the cost of nodes that are worked out one at a time. Inlining their helpers gained nothing. We left it, since cells so coarse make small grids.
 
 A direction needs a sine, and the C library's differs between processors, so `degrees.hpp` has a polynomial. Latitudes and the way to the north come from PROJ. They are rounded and fingerprinted, as a rain grid's position is.
 

@@ -147,6 +147,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Nothing is shown before its causes are on disk](causes-on-disk.md)
 - [The seeded cases, and two Godunov solvers as a cross-check](flood-cross-check.md)
 - [Outflows: the river's slope, and where water may leave](flood-outflows.md)
+- [Wind, pressure, Coriolis and open edges](flood-surge.md)
+- [Levees, pipes and breaches, with their ends on any machines](flood-structures.md)
 - [The full shallow-water equations, on a staggered grid](flood-staggered.md)
 - [A save carries a footprint of what comes next](footprints-in-saves.md)
 - [Forecasts that an earlier scheme saved](forecasts-of-earlier-schemes.md)

@@ -102,6 +102,34 @@ void expect_reference_bits_with_short_steps(Problem problem) {
   kernel::use_instruction_set(kernel::instruction_sets().front());
 }
 
+TEST(Model, GivesTheReferenceBitsAndSurveysWithStrides) {
+  for (const Problem& given :
+       {synthetic_problem("basin", 203, 100, 2), puddles(30, 600, 40), wet_hills()}) {
+    Problem problem = given;
+    problem.time_step.reset();
+    const Window grid = problem.grid();
+    const WaterBuffer old(grid.grown(1));
+    const WaterBuffer next(grid.grown(1));
+    Reference reference(problem);
+    Model model(problem);
+    for (Clock clock(given); !clock.finished(given);) {
+      const Tick tick = clock.next(given);
+      copy(reference.water(), old.water(), grid);
+      const float speed = reference.step(tick).found.speed;
+      const std::uint64_t expected = digest(reference.water(), grid);
+      for (const std::string& name : kernel::instruction_sets()) {
+        kernel::use_instruction_set(name);
+        const auto outcome = model.step(model.terms(tick, grid), reference.ground(), old.water(),
+                                        next.water(), grid);
+        ASSERT_EQ(outcome.found.speed, speed) << name;
+        ASSERT_EQ(digest(next.water(), grid), expected) << name << " at " << tick.number;
+      }
+    }
+    EXPECT_NE(digest(reference.water(), grid), run_serial(given, nullptr).digest);
+  }
+  kernel::use_instruction_set(kernel::instruction_sets().front());
+}
+
 TEST(Model, GivesTheReferenceBitsWithShortSteps) {
   expect_reference_bits_with_short_steps(with_weather(bay_with_deeps()));
 }

@@ -1,9 +1,3 @@
-// GCC then interleaves a face's long chains of operations, which saves 4 to 8% of a run
-// (journal/flood-staggered.md). As options of the build, clang-tidy would refuse these.
-#ifndef __clang__
-#pragma GCC optimize("schedule-insns", "sched-pressure", "fp-contract=off")
-#endif
-
 #include "core/kernel.hpp"
 
 #include <fmt/format.h>
@@ -11,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "core/vector_targets.hpp"
 
@@ -105,36 +100,58 @@ class Outskirts {
   Index cells_each_row_;
 };
 
-// What a row's cells are to their faces, but for their beds and depths. One pointer reaches all of
-// it, which spares registers.
+// Some of a row's first 64 vectors. It yields their columns from the first.
+struct VectorSet {
+  std::uint64_t bits = 0;
+
+  void add_if(bool is_in, std::uint64_t at) { bits |= std::uint64_t{is_in} << at / kLanes; }
+
+  VectorSet begin() const { return *this; }
+  static VectorSet end() { return {}; }
+  Index operator*() const { return Index{__builtin_ctzll(bits)} * kLanes; }
+  void operator++() { bits &= bits - 1; }
+  bool operator==(const VectorSet&) const = default;
+};
+
+// A sweep takes so many columns at once.
+constexpr Index kSweepColumns = std::min(kMostColumns, 62 * kLanes);
+
+// What a row's cells are to their faces. One pointer reaches all of it, which spares registers.
 class alignas(HWY_MAX_BYTES) CellRow {
  public:
+  using Values = std::array<float, kSweepColumns / kLineCells * kLineCells + 3 * kLineCells>;
+
+  static HWY_INLINE void put(Lanes lanes, Values& values, Index at) {
+    hn::Store(lanes.values, Wide(), &values[at]);
+  }
+
   HWY_INLINE void set(Index at, const Cell<Lanes>& cell) {
+    put(cell.sides[0].bed, bed_, at);
     put(cell.sides[0].led_depth, led_depth_, at);
     put(cell.sides[0].drag, drag_, at);
     put(cell.sides[0].calm, calm_, at);
-    put(cell.sides[0].squared_approach, squared_approach_, at);
     set_axis<0>(at, cell.sides[0]);
     set_axis<1>(at, cell.sides[1]);
   }
 
-  HWY_INLINE Side<Lanes> side(int axis, Index at, const float* bed, const float* depth) const {
-    return {load(bed),
-            load(depth),
-            load(&led_depth_[at]),
-            load(&drag_[at]),
-            load(&calm_[at]),
-            load(&squared_approach_[at]),
-            load(&squared_entry_[axis][at]),
-            load(&impulse_[axis][at]),
-            load(&half_resistance_[axis][at])};
+  // Of the vector that lies `aside` columns east of the one `at`.
+  HWY_INLINE Side<Lanes> side(int axis, Index at, Index aside, Lanes depth) const {
+    const float* const first = opaque(&bed_[at]);
+    const auto get = [&](const Values& values) HWY_ATTR FLOOD_INLINE {
+      return load(first + (values.data() - bed_.data()) + aside);
+    };
+    return {get(bed_),
+            depth,
+            get(led_depth_),
+            get(drag_),
+            get(calm_),
+            get(squared_entry_[0]) + get(squared_entry_[1]),
+            get(squared_entry_[axis]),
+            get(impulse_[axis]),
+            get(half_resistance_[axis])};
   }
 
  private:
-  static HWY_INLINE void put(Lanes lanes, RowValues& values, Index at) {
-    hn::Store(lanes.values, Wide(), &values[at]);
-  }
-
   template <int kAxis>
   HWY_INLINE void set_axis(Index at, const Side<Lanes>& side) {
     put(side.squared_entry, squared_entry_[kAxis], at);
@@ -142,181 +159,316 @@ class alignas(HWY_MAX_BYTES) CellRow {
     put(side.half_resistance, half_resistance_[kAxis], at);
   }
 
-  RowValues led_depth_;
-  RowValues drag_;
-  RowValues calm_;
-  RowValues squared_approach_;
-  std::array<RowValues, 2> squared_entry_;
-  std::array<RowValues, 2> impulse_;
-  std::array<RowValues, 2> half_resistance_;
-};
-
-// Some of a row's vectors, as columns from the first. It is filled without a branch.
-class VectorList {
- public:
-  template <class Test>
-  HWY_INLINE void fill(Index end, Test is_wanted) {
-    std::int32_t* next = places_.data();
-    for (Index at = 0; at < end; at += kLanes) {
-      *next = static_cast<std::int32_t>(at);
-      next += is_wanted(at);
-    }
-    end_ = next;
-  }
-
-  const std::int32_t* begin() const { return places_.data(); }
-  const std::int32_t* end() const { return end_; }
-  bool empty() const { return begin() == end(); }
-
- private:
-  std::array<std::int32_t, std::tuple_size_v<RowValues> / kLanes> places_;
-  const std::int32_t* end_ = places_.data();
+  Values bed_;
+  Values led_depth_;
+  Values drag_;
+  Values calm_;
+  std::array<Values, 2> squared_entry_;
+  std::array<Values, 2> impulse_;
+  std::array<Values, 2> half_resistance_;
 };
 
 // What one loop over a row hands to the next.
 struct Scratch {
   std::array<CellRow, 2> rows;
-  alignas(HWY_MAX_BYTES) RowValues pushed;
-  RowValues inside;  // 1 in the box's columns, and 0 beyond them
+  std::array<CellRow::Values, 4> urgencies;
+  std::array<CellRow::Values, 2> velocities;  // by axis. At first, what they gain in a step
+  CellRow::Values passing_depths;
+  CellRow::Values inside;  // 1 in the box's columns, and 0 beyond them
 };
 
-// Steps a box's faces a row at a time, with the cells one row ahead.
+// The vectors of a row that have a cell whose faces are due at this step.
+struct Due {
+  std::uint64_t anywhere = 0;
+  std::uint64_t in_first_lane = 0;
+  std::uint64_t in_last_lane = 0;
+
+  void add(std::uint64_t at, std::uint64_t lanes) {
+    anywhere |= std::uint64_t{lanes != 0} << at / kLanes;
+    in_first_lane |= (lanes & 1) << at / kLanes;
+    in_last_lane |= lanes >> (kLanes - 1) << at / kLanes;
+  }
+
+  std::uint64_t east_faces() const { return anywhere | in_first_lane >> 1; }
+  std::uint64_t beside_east_faces() const { return east_faces() | in_last_lane << 1; }
+};
+
+// A plane's rows from a box's top and first vector on.
+template <class T>
+struct Rows {
+  HWY_INLINE Rows(const auto& plane, const Window& box, const Columns& columns)
+      : first(plane.data ? plane.at(box.top, columns.first) : nullptr),
+        stride(plane.data ? plane.stride : 0) {}
+
+  HWY_INLINE T* operator[](Index row) const { return opaque(first + row * stride); }
+
+  T* first;
+  Index stride;
+};
+
+// Steps a box's faces a row at a time. Rows count from its top.
+template <bool kHasStrides>
 class Sweep {
  public:
   HWY_INLINE Sweep(const Coefficients& step, const GroundView& ground, const WaterView& old,
-                   const Forced& forced, const Water& next, const Window& box, Scratch& scratch)
+                   const Forced& forced, const Water& next, const Window& box, Cells cells,
+                   Scratch& scratch)
       : step_(step),
-        ground_(ground),
-        old_(old),
-        forced_(forced),
-        next_(next),
         columns_(old.depth, box),
+        rows_(box.rows()),
+        fetched_ahead_(cells == Cells::kAnywhere ? next.depth.stride : 0),
+        in_box_((std::uint64_t{2} << columns_.last / kLanes) - 1),
+        with_far_side_((std::uint64_t{2} << columns_.count / kLanes) - 1),
+        faces_(old, box.top, columns_.first),
+        old_depths_(old.depth, box, columns_),
+        depths_(forced.depth, box, columns_),
+        arrived_(forced.arrived, box, columns_),
+        beds_(ground.bed, box, columns_),
+        roughness_(ground.roughness, box, columns_),
+        uniform_roughness_(ground.uniform_roughness),
+        kicks_{{forced.kicks[0], box, columns_}, {forced.kicks[1], box, columns_}},
+        new_depths_(next.depth, box, columns_),
+        new_faces_{{{next.east_velocity, box, columns_}, {next.east, box, columns_}},
+                   {{next.south_velocity, box, columns_}, {next.south, box, columns_}}},
         scratch_(scratch) {
     columns_.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
-      hn::Store(lanes.keep(all(1)), Wide(), &scratch.inside[at]);
+      CellRow::put(lanes.keep(all(1)), scratch.inside, at);
     });
   }
 
-  // Returns the signals in the box's columns. It leaves out cells that have no wet neighbour.
-  HWY_NOINLINE Lanes prepare(Index row) {
-    const Coefficients step = step_;
-    const Index first = columns_.first;
-    const float* const depths = forced_.depth.at(row, first);
-    const Index down = forced_.depth.stride;
-    VectorList near_water;
-    near_water.fill(columns_.count + 1, [&](Index at) HWY_ATTR FLOOD_INLINE {
-      const float* const cells = depths + at;
-      return any(max(max(max(load(cells - 1), load(cells + 1)), load(cells)),
-                     max(load(cells - down), load(cells + down))) >= step.dry_depth);
-    });
-    const OldFaces<Lanes, lanes_at> faces(old_, row, first);
-    const float* const old_depths = old_.depth.at(row, first);
-    const float* const arrived = forced_.arrived.data ? forced_.arrived.at(row, first) : nullptr;
-    const float* const roughness =
-        ground_.is_uniform() ? nullptr : ground_.roughness.at(row, first);
-    const Lanes uniform_roughness = ground_.uniform_roughness;
-    CellRow& cells = cells_in(row);
-    const float* const inside = scratch_.inside.data();
+  // Returns the signals of the cells that were due.
+  HWY_INLINE Lanes run(auto before_row) {
     Lanes fastest = 0.0F;
-    for (const Index at : near_water) {
-      const Lanes depth = load(depths + at);
-      const Cell<Lanes> cell =
-          prepare_cell<Lanes>(step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
-                              load(old_depths + at), depth, arrived ? lanes_at(arrived + at) : 0.0F,
-                              faces.pair(0, at), faces.pair(1, at));
-      cells.set(at, cell);
-      fastest = max(only(lanes_at(inside + at) > 0.0F, cell.signal), fastest);
+    Due above;
+    Due here = hold(0);
+    for (Index row = 0; row < rows_; ++row) {
+      before_row(row);
+      const Due below = row + 1 < rows_ ? hold(row + 1) : hold<false>(row + 1);
+      if (const auto cells = above.anywhere | here.beside_east_faces() | below.anywhere) {
+        fastest = max(prepare(row, {cells & with_far_side_}), fastest);
+        if (row > 0) step_faces(row - 1, above, here);
+      }
+      above = std::exchange(here, below);
+    }
+    if ((above.anywhere | here.anywhere) != 0) {
+      prepare(rows_, {(above.anywhere | here.anywhere) & in_box_});
+      step_faces(rows_ - 1, above, here);
     }
     return fastest;
   }
 
-  // Sets a row of the new water, once it and the next are prepared.
-  HWY_NOINLINE void step_faces(Index row) {
-    const Columns columns = columns_;
-    const float* const depths = forced_.depth.at(row, columns.first);
-    const float* const depths_below = forced_.depth.at(row + 1, columns.first);
-    float* const new_depths = next_.depth.at(row, columns.first);
-    float* const east_flows = next_.east.at(row, columns.first);
-    float* const south_flows = next_.south.at(row, columns.first);
-    float* const east_velocities = next_.east_velocity.at(row, columns.first);
-    float* const south_velocities = next_.south_velocity.at(row, columns.first);
-    const Lanes dry_depth = step_.dry_depth;
-    VectorList wet;
-    wet.fill(columns.count, [&](Index at) HWY_ATTR FLOOD_INLINE {
-      const Lanes depth = load(depths + at);
-      const bool is_wet =
-          any(max(depth, max(load(depths + at + 1), load(depths_below + at))) >= dry_depth);
-      columns.with_lanes(at, [&](const auto& lanes) HWY_ATTR FLOOD_INLINE {
-        lanes.store(depth.values, new_depths + at);
-        if (is_wet) return;
-        lanes.store(all(0), east_flows + at);
-        lanes.store(all(0), south_flows + at);
-        lanes.store(all(0), east_velocities + at);
-        lanes.store(all(0), south_velocities + at);
-      });
-      return is_wet;
-    });
-    if (wet.empty()) return;
-    step_faces_along<0>(row, wet, east_flows, east_velocities);
-    step_faces_along<1>(row, wet, south_flows, south_velocities);
-  }
-
  private:
-  // In two loops, each of which fits 16 registers.
-  template <int kAxis>
-  HWY_NOINLINE void step_faces_along(Index row, const VectorList& wet, float* flows,
-                                     float* velocities) {
+  // Sets a row's new depths, and its faces to what they are unless they are due.
+  template <bool kIsInBox = true>
+  HWY_NOINLINE Due hold(Index row) {
     const Coefficients step = step_;
     const Columns columns = columns_;
-    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
-    const float* const beds = ground_.bed.at(row, columns.first);
-    const float* const next_beds = beds + (kAxis == 0 ? 1 : ground_.bed.stride);
-    const float* const depths = forced_.depth.at(row, columns.first);
-    const float* const next_depths = depths + (kAxis == 0 ? 1 : forced_.depth.stride);
-    const CellRow& cells = cells_in(row);
-    const CellRow& next_cells = cells_in(row + kAxis);
-    Scratch& scratch = scratch_;
-    const auto here = [&](Index at) HWY_ATTR FLOOD_INLINE {
-      return cells.side(kAxis, at, beds + at, depths + at);
-    };
-    const auto next = [&](Index at) HWY_ATTR FLOOD_INLINE {
-      return next_cells.side(kAxis, at + 1 - kAxis, next_beds + at, next_depths + at);
-    };
-    // What the next row will be the first to touch. This loop leaves the memory idle.
-    const std::array<const float*, 4> coming{
-        flows + next_.east.stride, velocities + next_.east.stride,
-        (kAxis == 0 ? old_.east_velocity : old_.south_velocity).at(row + 2, columns.first),
-        kAxis == 0 ? ground_.bed.at(row + 2, columns.first)
-                   : next_.depth.at(row + 1, columns.first)};
-    for (const Index at : wet) {
-      for (const float* const line : coming) __builtin_prefetch(line + at);
-      hn::Store(push_face(step, here(at), next(at), faces.around(kAxis, at)).values, Wide(),
-                &scratch.pushed[at]);
+    const auto faces = faces_in(row);
+    const float* const depths = depths_[row];
+    float* const new_depths = new_depths_[row];
+    const Face<float*> east = new_faces_in(0, row);
+    const Face<float*> south = new_faces_in(1, row);
+    CellRow::Values& urgencies = urgencies_in(row);
+    const Index ahead = fetched_ahead_;
+    Due due;
+    columns.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      const Lanes depth = load(depths + at);
+      if (kIsInBox) lanes.store(depth.values, new_depths + at);
+      if (kIsInBox && ahead != 0) {
+        for (float* const cells :
+             {new_depths, east.flow, east.velocity, south.flow, south.velocity})
+          __builtin_prefetch(cells + (at + ahead));
+      }
+      const Pair<Lanes> x = faces.pair(0, at);
+      const Pair<Lanes> y = faces.pair(1, at);
+      const auto keep = [&](auto kept) HWY_ATTR FLOOD_INLINE {
+        if (!kIsInBox) return;
+        lanes.store(kept(x.second.flow), east.flow + at);
+        lanes.store(kept(x.second.velocity), east.velocity + at);
+        lanes.store(kept(y.second.flow), south.flow + at);
+        lanes.store(kept(y.second.velocity), south.velocity + at);
+      };
+      const auto none = [](Lanes) HWY_ATTR { return all(0); };
+      const std::uint64_t wet = lane_bits(depth >= step.dry_depth);
+      if constexpr (!kHasStrides) {
+        due.add(at, wet);
+        if (wet != (1 << kLanes) - 1) keep(none);
+      } else if (wet == 0 && !any(bits(x.first.flow) | bits(x.second.flow) | bits(y.first.flow) |
+                                  bits(y.second.flow))) {
+        CellRow::put(0.0F, urgencies, at);
+        keep(none);
+      } else {
+        const Lanes urgency = urgency_of(step, depth, x, y);
+        CellRow::put(urgency, urgencies, at);
+        due.add(at, lane_bits(urgency >= step.due_urgency));
+        keep([&](Lanes values) HWY_ATTR { return values.values; });
+      }
+    });
+    return due;
+  }
+
+  HWY_NOINLINE Lanes prepare(Index row, VectorSet vectors) {
+    const Coefficients step = step_;
+    const auto faces = faces_in(row);
+    const float* const depths = depths_[row];
+    const float* const old_depths = old_depths_[row];
+    const float* const arrived = arrived_[row];
+    const float* const beds = beds_[row];
+    const float* const roughness = roughness_[row];
+    const Lanes uniform_roughness = uniform_roughness_;
+    const CellRow::Values& urgencies = urgencies_in(row);
+    const CellRow::Values& inside = scratch_.inside;
+    CellRow& cells = *opaque(&cells_in(row));
+    Lanes fastest = 0.0F;
+    for (const Index at : vectors) {
+      const Lanes stride = kHasStrides ? stride_of(lanes_at(&urgencies[at])) : 1.0F;
+      const Cell<Lanes> cell = prepare_cell<Lanes>(
+          step, load(beds + at), roughness ? lanes_at(roughness + at) : uniform_roughness,
+          load(old_depths + at), load(depths + at), arrived ? lanes_at(arrived + at) : 0.0F, stride,
+          faces.pair(0, at), faces.pair(1, at));
+      cells.set(at, cell);
+      const Lanes signal = kHasStrides ? only(step.beat >= stride, cell.signal) : cell.signal;
+      fastest = max(only(lanes_at(&inside[at]) > 0.0F, signal), fastest);
     }
-    if (forced_.kicks[kAxis].data) {
-      const float* const kicks = forced_.kicks[kAxis].at(row, columns.first);
-      for (const Index at : wet)
-        hn::Store(load(&scratch.pushed[at]) + load(kicks + at), Wide(), &scratch.pushed[at]);
+    return fastest;
+  }
+
+  // The cells on both sides of a row's faces.
+  template <int kAxis>
+  struct Sides {
+    HWY_INLINE Side<Lanes> here(Index at) const {
+      return cells->side(kAxis, at, 0, load(depths + at));
     }
-    for (const Index at : wet) {
-      const Lanes pushed = load(&scratch.pushed[at]);
-      const Face<Lanes> face = fill_face(step, here(at), next(at), faces.around(kAxis, at), pushed,
-                                         brake_face(here(at), next(at), pushed));
-      columns.with_lanes(at, [&](const auto& lanes) HWY_ATTR FLOOD_INLINE {
-        lanes.store(face.flow.values, flows + at);
-        lanes.store(face.velocity.values, velocities + at);
-      });
+    HWY_INLINE Side<Lanes> next(Index at) const {
+      return next_cells->side(kAxis, at, 1 - kAxis, load(next_depths + at));
+    }
+
+    const CellRow* cells;
+    const CellRow* next_cells;
+    const float* depths;  // since not all dry cells are prepared
+    const float* next_depths;
+  };
+
+  template <int kAxis>
+  HWY_INLINE Sides<kAxis> sides_in(Index row) {
+    return {opaque(&cells_in(row)), opaque(&cells_in(row + kAxis)), depths_[row],
+            depths_[row + kAxis] + 1 - kAxis};
+  }
+
+  // The roots and divisions of one axis are under way while the other is worked on, and no branch
+  // waits for them.
+  HWY_NOINLINE void step_faces(Index row, const Due& here, const Due& below) {
+    const VectorSet east{here.east_faces() & in_box_};
+    const VectorSet south{(here.anywhere | below.anywhere) & in_box_};
+    if ((east.bits | south.bits) == 0) return;
+    push<0>(row, east);
+    brake<0>(row, east);
+    push<1>(row, south);
+    brake<1>(row, south);
+    fill<0>(row, east);
+    fill<1>(row, south);
+  }
+
+  template <int kAxis>
+  HWY_INLINE void push(Index row, VectorSet vectors) {
+    const Coefficients step = step_;
+    const auto faces = faces_in(row);
+    const Sides<kAxis> sides = sides_in<kAxis>(row);
+    CellRow::Values& gains = scratch_.velocities[kAxis];
+    for (const Index at : vectors)
+      CellRow::put(push_face(step, sides.here(at), sides.next(at), faces.around(kAxis, at)), gains,
+                   at);
+    if (const float* const kicks = kicks_[kAxis][row]) {
+      for (const Index at : vectors) CellRow::put(load(&gains[at]) + load(kicks + at), gains, at);
     }
   }
 
+  // Faces that are not due get no velocity.
+  template <int kAxis>
+  HWY_INLINE void brake(Index row, VectorSet vectors) {
+    const auto faces = faces_in(row);
+    const Sides<kAxis> sides = sides_in<kAxis>(row);
+    const auto urgency = urgencies_of_faces<kAxis>(row);
+    const Lanes due = step_.due_urgency;
+    CellRow::Values& velocities = scratch_.velocities[kAxis];
+    for (const Index at : vectors) {
+      const Lanes stride = kHasStrides ? stride_of(urgency(at)) : 1.0F;
+      const Lanes pushed =
+          fma(stride, load(&velocities[at]), faces.pair(kAxis, at).second.velocity);
+      CellRow::put(brake_face(sides.here(at), sides.next(at),
+                              kHasStrides ? only(urgency(at) >= due, pushed) : pushed, stride),
+                   velocities, at);
+    }
+  }
+
+  template <int kAxis>
+  HWY_INLINE void fill(Index row, VectorSet vectors) {
+    const Coefficients step = step_;
+    const Columns columns = columns_;
+    const auto faces = faces_in(row);
+    const Sides<kAxis> sides = sides_in<kAxis>(row);
+    const auto urgency = urgencies_of_faces<kAxis>(row);
+    const Face<float*> to = new_faces_in(kAxis, row);
+    Scratch& scratch = scratch_;
+    const auto store = [&](Index at, Face<Lanes> face) HWY_ATTR FLOOD_INLINE {
+      if (kHasStrides) {
+        const Mask is_due = urgency(at) >= step.due_urgency;
+        const Face<Lanes> was = faces.pair(kAxis, at).second;
+        face = {pick(is_due, face.velocity, was.velocity), pick(is_due, face.flow, was.flow)};
+      }
+      columns.with_lanes(at, [&](const auto& lanes) HWY_ATTR FLOOD_INLINE {
+        lanes.store(face.flow.values, to.flow + at);
+        lanes.store(face.velocity.values, to.velocity + at);
+      });
+    };
+    VectorSet fast;
+    for (const Index at : vectors) {
+      const Lanes velocity = load(&scratch.velocities[kAxis][at]);
+      const Lanes depth = passing_depth(step, sides.here(at), sides.next(at), velocity);
+      store(at, fill_face(sides.here(at), sides.next(at), velocity, depth));
+      CellRow::put(depth, scratch.passing_depths, at);
+      fast.add_if(any(may_choke(velocity, depth)), at);
+    }
+    for (const Index at : fast) {
+      const Lanes velocity = load(&scratch.velocities[kAxis][at]);
+      const Lanes depth = load(&scratch.passing_depths[at]);
+      const Lanes choked =
+          choked_depth(sides.here(at), sides.next(at), faces.around(kAxis, at), velocity, depth);
+      if (any(choked < depth))
+        store(at, fill_face(sides.here(at), sides.next(at), velocity, choked));
+    }
+  }
+
+  template <int kAxis>
+  HWY_INLINE auto urgencies_of_faces(Index row) {
+    return [here = opaque(urgencies_in(row).data()),
+            next = opaque(urgencies_in(row + kAxis).data()) + 1 - kAxis](Index at)
+               HWY_ATTR FLOOD_INLINE { return max(load(here + at), load(next + at)); };
+  }
+
+  HWY_INLINE auto faces_in(Index row) const { return faces_.moved(row * old_depths_.stride); }
+  HWY_INLINE Face<float*> new_faces_in(int axis, Index row) const {
+    return {new_faces_[axis].velocity[row], new_faces_[axis].flow[row]};
+  }
   HWY_INLINE CellRow& cells_in(Index row) { return scratch_.rows[row & 1]; }
+  HWY_INLINE CellRow::Values& urgencies_in(Index row) { return scratch_.urgencies[row & 3]; }
 
   const Coefficients& step_;
-  const GroundView& ground_;
-  const WaterView& old_;
-  const Forced& forced_;
-  const Water& next_;
   Columns columns_;
+  Index rows_;
+  Index fetched_ahead_;   // of a new cell that is set, if the box is not in the cache
+  std::uint64_t in_box_;  // the vectors that have any of its columns
+  std::uint64_t with_far_side_;
+  OldFaces<Lanes, lanes_at> faces_;
+  Rows<const float> old_depths_;
+  Rows<const float> depths_;
+  Rows<const float> arrived_;
+  Rows<const float> beds_;
+  Rows<const float> roughness_;
+  float uniform_roughness_;
+  Rows<const float> kicks_[2];
+  Rows<float> new_depths_;
+  Face<Rows<float>> new_faces_[2];
   Scratch& scratch_;
 };
 
@@ -324,15 +476,20 @@ float StepFaces(const Coefficients& step, const GroundView& ground, const WaterV
                 const Forced& forced, const Water& next, const Window& box, Cells cells) {
   // Lanes that count for nothing read what is left in it. On the stack that could be denormal.
   thread_local Scratch scratch;
-  Sweep sweep(step, ground, old, forced, next, box, scratch);
   Outskirts outskirts(ground, old, next, box);
   Lanes fastest = 0.0F;
-  Lanes in_row = sweep.prepare(box.top);
-  for (Index row = box.top; row < box.bottom; ++row) {
-    if (cells == Cells::kInSkewedTile) outskirts.fetch_with(row);
-    fastest = max(in_row, fastest);
-    in_row = sweep.prepare(row + 1);
-    sweep.step_faces(row);
+  const Index parts = (box.columns() - 1) / kSweepColumns + 1;
+  for (Index part = 0; part < parts; ++part) {
+    const Window strip{box.top, box.left + box.columns() * part / parts, box.bottom,
+                       box.left + box.columns() * (part + 1) / parts};
+    const auto fetch = [&](Index row) HWY_ATTR {
+      if (part == 0 && cells == Cells::kInSkewedTile) outskirts.fetch_with(box.top + row);
+    };
+    fastest =
+        max(step.beat > 0
+                ? Sweep<true>(step, ground, old, forced, next, strip, cells, scratch).run(fetch)
+                : Sweep<false>(step, ground, old, forced, next, strip, cells, scratch).run(fetch),
+            fastest);
   }
   return greatest(fastest);
 }

@@ -11,8 +11,10 @@
 // After the targets are chosen.
 #include <hwy/highway.h>
 
+#include <array>
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 #include "core/plane_buffer.hpp"
 
@@ -28,6 +30,13 @@ using Vector = hn::Vec<Wide>;
 using Mask = hn::Mask<Wide>;
 
 inline constexpr Index kLanes = hn::MaxLanes(Wide());
+
+// Hides how a pointer was made. GCC would otherwise keep the parts in registers of their own.
+template <class T>
+HWY_INLINE T* opaque(T* pointer) {
+  asm("" : "+r"(pointer));
+  return pointer;
+}
 
 HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
 HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
@@ -78,9 +87,21 @@ HWY_INLINE BitLanes operator&(BitLanes a, BitLanes b) { return hn::And(a.values,
 HWY_INLINE BitLanes operator|(BitLanes a, BitLanes b) { return hn::Or(a.values, b.values); }
 HWY_INLINE BitLanes operator^(BitLanes a, BitLanes b) { return hn::Xor(a.values, b.values); }
 HWY_INLINE BitLanes operator-(BitLanes a, BitLanes b) { return hn::Sub(a.values, b.values); }
-HWY_INLINE BitLanes operator*(BitLanes a, BitLanes b) { return hn::Mul(a.values, b.values); }
+HWY_INLINE BitLanes operator+(BitLanes a, BitLanes b) { return hn::Add(a.values, b.values); }
 HWY_INLINE BitLanes operator<<(BitLanes a, int by) { return hn::ShiftLeftSame(a.values, by); }
 HWY_INLINE BitLanes operator>>(BitLanes a, int by) { return hn::ShiftRightSame(a.values, by); }
+
+// A third of the upper 16 bits, and zeros below them.
+HWY_INLINE std::uint32_t upper_third(std::uint32_t a) { return (a >> 16) * 0x5555 & 0xffff0000; }
+HWY_INLINE BitLanes upper_third(BitLanes a) {
+#if HWY_NATIVE_FMA
+  const hn::Repartition<std::uint16_t, WideBits> halves;
+  return hn::BitCast(WideBits(), hn::MulHigh(hn::BitCast(halves, a.values),
+                                             hn::BitCast(halves, BitLanes(0x55550000).values)));
+#else
+  return upper_third(hn::GetLane(a.values));
+#endif
+}
 
 HWY_INLINE std::uint32_t bits(float a) { return std::bit_cast<std::uint32_t>(a); }
 HWY_INLINE BitLanes bits(Lanes a) { return hn::BitCast(WideBits(), a.values); }
@@ -143,6 +164,18 @@ HWY_INLINE Lanes greater_size(Lanes a, Lanes b) {
 }
 #endif
 
+// `numerator` / a to within about 6%, from the bits alone.
+template <class V>
+HWY_INLINE V rough_quotient(float numerator, V a) {
+  return from_bits((bits(0.94F * numerator) + bits(1.0F)) - bits(a));
+}
+
+// The square root, or up to 6% more.
+template <class V>
+HWY_INLINE V rough_root(V a) {
+  return from_bits((bits(a) + bits(1.0F)) >> 1);
+}
+
 // Negated where `way` is negative.
 template <class V>
 HWY_INLINE V along(V way, V a) {
@@ -160,9 +193,22 @@ HWY_INLINE Mask is_odd(BitLanes a) {
   return hn::RebindMask(Wide(), hn::TestBit(a.values, BitLanes(1).values));
 }
 
+// A bit for each lane, the first one lowest.
+HWY_INLINE std::uint64_t lane_bits(Mask a) {
+  static_assert(kLanes <= 16);
+  std::array<std::uint8_t, 8> bytes{};
+  hn::StoreMaskBits(Wide(), a, bytes.data());
+  std::conditional_t<(kLanes > 8), std::uint16_t, std::uint8_t> stored = 0;  // or the load stalls
+  std::memcpy(&stored, bytes.data(), sizeof stored);
+  return stored;
+}
+
 // Only to leave out work that would change no lane.
 HWY_INLINE bool any(bool a) { return a; }
 HWY_INLINE bool any(Mask a) { return !hn::AllFalse(Wide(), a); }
+HWY_INLINE bool any(BitLanes a) {
+  return !hn::AllTrue(WideBits(), a.values == hn::Zero(WideBits()));
+}
 
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -27,18 +27,27 @@ float depth_after(const scheme::Coefficients& step, const WaterView& old, Index 
                              moved(old.south, row, column));
 }
 
+struct StridingCell : single::Cell<float> {
+  float stride;
+};
+
 // With the wall at its east end.
-std::vector<single::Cell<float>> prepare_row(const scheme::Coefficients& step,
-                                             const GroundView& ground, const WaterView& old,
-                                             const Forced& forced, Index row, Index columns) {
-  std::vector<single::Cell<float>> cells(columns + 1);
+std::vector<StridingCell> prepare_row(const scheme::Coefficients& step, const GroundView& ground,
+                                      const WaterView& old, const Forced& forced, Index row,
+                                      Index columns) {
+  std::vector<StridingCell> cells(columns + 1);
   const OldFaces faces(old, row, 0);
   for (Index column = 0; column <= columns; ++column) {
     const float depth = *forced.depth.at(row, column);
-    cells[column] =
+    const auto x = faces.pair(0, column);
+    const auto y = faces.pair(1, column);
+    const float stride =
+        step.beat > 0 ? single::stride_of(single::urgency_of(step, depth, x, y)) : 1;
+    cells[column] = {
         single::prepare_cell(step, *ground.bed.at(row, column), ground.roughness_at(row, column),
                              *old.depth.at(row, column), depth, *forced.arrived.at(row, column),
-                             faces.pair(0, column), faces.pair(1, column));
+                             stride, x, y),
+        stride};
   }
   return cells;
 }
@@ -88,6 +97,7 @@ Reference::Reference(const Problem& problem)
   const Volumes moved = forcing_.apply(dose, ground, old, forced, grid);
   if (dose.weather) kernel::find_kicks(dose.step, *dose.weather, old, forced, grid);
 
+  const float beat = std::max(dose.step.beat, 1.0F);
   auto below = prepare_row(dose.step, ground, old, forced, 0, grid.right);
   for (Index row = 0; row < grid.bottom; ++row) {
     const auto cells =
@@ -95,14 +105,16 @@ Reference::Reference(const Problem& problem)
     const OldFaces faces(old, row, 0);
     for (Index column = 0; column < grid.right; ++column) {
       const auto& sides = cells[column].sides;
-      const float signal = cells[column].signal;
-      const auto face = [&](int axis, const single::Cell<float>& next) {
+      const float signal = cells[column].stride <= beat ? cells[column].signal : 0;
+      const auto face = [&](int axis, const StridingCell& next) {
+        const float stride = std::min(cells[column].stride, next.stride);
+        if (stride > beat) return faces.pair(axis, column).second;
         const bool is_dry =
             std::max(sides[axis].depth, next.sides[axis].depth) < dose.step.dry_depth;
         return is_dry ? single::Face<float>{0, 0}
                       : single::step_face(
                             dose.step, sides[axis], next.sides[axis], faces.around(axis, column),
-                            dose.weather ? forced.kicks[axis].at(row, column) : nullptr);
+                            dose.weather ? forced.kicks[axis].at(row, column) : nullptr, stride);
       };
       const auto east = face(0, cells[column + 1]);
       const auto south = face(1, below[column]);

@@ -50,9 +50,8 @@ HWY_INLINE V depth_after(V depth, V west, V east, V north, V south) {
 template <class V>
 HWY_INLINE V drag_of(const Coefficients& step, V depth, V roughness) {
   constexpr std::uint32_t kCubeRootBits = 0x54a30000;
-  constexpr std::uint32_t kThird = (1 << 16) / 3;
   const V h = max(depth, step.dry_depth);
-  const V guess = from_bits(kCubeRootBits - ((bits(h) >> 16) * kThird & 0xffff0000U));
+  const V guess = from_bits(kCubeRootBits - upper_third(bits(h)));
   const V square = guess * guess;
   const V one = (h * guess) * square;
   const V correction = fma(fma(step.friction[2], one, step.friction[1]), one, step.friction[0]);
@@ -78,6 +77,29 @@ struct Pair {
   Face<V> second;
 };
 
+// The share of its longest stride that one step is to a cell. It is 0 only in a dry cell with no
+// flow. It is over a half if the cell's flows could empty it in the next step.
+template <class V>
+HWY_INLINE V urgency_of(const Coefficients& step, V depth, const Pair<V>& x, const Pair<V>& y) {
+  const V current = greater_size(x.first.velocity, x.second.velocity) +
+                    greater_size(y.first.velocity, y.second.velocity);
+  const V signal =
+      fma(current, step.current_urgency, rough_root(depth * step.squared_wave_urgency));
+  const V flow =
+      max(greater_size(x.first.flow, x.second.flow), greater_size(y.first.flow, y.second.flow));
+  const V turnover =
+      (flow * (scheme::kUrgencyPerTurnover * step.courant)) * rough_quotient(1.0F, abs(depth));
+  const V urgency = max(only(depth >= step.dry_depth, signal), turnover);
+  return pick(depth > step.most_striding_depth, 1.0F, urgency);
+}
+
+// The greatest power of two that is less than 1 / urgency, from 1 to the longest stride.
+template <class V>
+HWY_INLINE V stride_of(V urgency) {
+  const V power = from_bits((bits(1.0F) + bits(0.5F)) - (bits(urgency) & scheme::kExponentBits));
+  return min(max(power, 1.0F), float{scheme::kLongestStride});
+}
+
 // What a cell is to its two faces along one axis, once its water has moved.
 template <class V>
 struct Side {
@@ -89,7 +111,7 @@ struct Side {
   V squared_approach;  // of the water that enters
   V squared_entry;     // this axis's part of that
   V impulse;           // of water that slows down, on the face downstream
-  V half_resistance;   // (1 + the drag that is due to the current across) / 2
+  V half_resistance;   // half the drag that is due to the current across
 };
 
 template <class V>
@@ -131,7 +153,7 @@ HWY_INLINE V impulse_between(const Pair<V>& faces) {
 // `x` has the west and east faces, and `y` the others. `arrived` is as in Forced.
 template <class V>
 HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V old_depth, V depth,
-                                V arrived, const Pair<V>& x, const Pair<V>& y) {
+                                V arrived, V stride, const Pair<V>& x, const Pair<V>& y) {
   const V drag = drag_of(step, depth, roughness);
   V entry_x = squared_entry_through(x);
   V entry_y = squared_entry_through(y);
@@ -146,16 +168,16 @@ HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V 
   const V twice_y = abs(y.first.velocity + y.second.velocity);
   const V twice_speed = sqrt(twice_x * twice_x + twice_y * twice_y);
   const V twice_current = twice_x + twice_y;
-  const V lead = fma(twice_current, step.lead, scheme::kLeastLead);
+  const V lead = stride * fma(stride * twice_current, step.lead, scheme::kLeastLead);
   const V led_depth = fma(lead, depth - old_depth, depth);
   const V approach = entry_x + entry_y;
   const V wave = scheme::kWaveWeight * sqrt(depth);
-  const V per_depth = 1.0F / max(depth, step.dry_depth);
-  const V rising = max(depth - old_depth, 0.0F) * step.per_courant * per_depth;
+  const V per_depth = rough_quotient(1.0F, max(depth, step.dry_depth));
+  const V rising = max(depth - old_depth, 0.0F) * (step.per_courant * per_depth);
   const V unrest =
       fma(min(slowing_between(x) + slowing_between(y), rising),
           wave * (2 * scheme::kUnrestPerSlowing), approach * (2 * scheme::kUnrestPerSquaredSpeed));
-  const V calm = min(max(2.0F - unrest * per_depth, 0.0F), 1.0F);
+  const V calm = min(max(fma(-per_depth, unrest, 2.0F), 0.0F), 1.0F);
   V common_wave = wave;
   if (step.deep.short_steps > 0) [[unlikely]] {
     common_wave = scheme::kWaveWeight *
@@ -164,9 +186,9 @@ HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V 
   const V signal = max(fma(twice_current, scheme::kCurrentWeight / 2, common_wave),
                        twice_current * (scheme::kFloodWave / 2));
   return {{{bed, depth, led_depth, drag, calm, approach, entry_x, impulse_between(x),
-            fma(0.25F * drag, twice_speed - twice_x, 0.5F) + diluted},
+            fma(0.25F * drag, twice_speed - twice_x, diluted)},
            {bed, depth, led_depth, drag, calm, approach, entry_y, impulse_between(y),
-            fma(0.25F * drag, twice_speed - twice_y, 0.5F) + diluted}},
+            fma(0.25F * drag, twice_speed - twice_y, diluted)}},
           only(depth >= step.dry_depth, signal)};
 }
 
@@ -200,7 +222,7 @@ HWY_INLINE V round_corner(V entering, V here, V next, V depth, auto leads_into_n
   return only(follows, min(entering, abs(turn) * depth) * turn);
 }
 
-// A face's velocity after the current has carried its own momentum for a step.
+// What a face's velocity gains as the current carries its own momentum for a step.
 template <class V>
 HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<V>& next,
                       const Surroundings<V>& old) {
@@ -208,7 +230,7 @@ HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<
   const V own = old.own;
   const auto back = own < 0.0F;
   const V gain = max(fms(own, own, pick(back, next.squared_entry, here.squared_entry)), 0.0F);
-  const V kept = fma(along(own, gain), -step.half_courant, own);
+  const V paid = along(own, gain) * -step.half_courant;
 
   // Water that slows down keeps its momentum, and so does water that enters from beside.
   const V both_depths = here.depth + next.depth;
@@ -216,7 +238,7 @@ HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<
   const V from_first = max(old.here.first.flow + old.next.first.flow, 0.0F);
   const V from_second = max(-(old.here.second.flow + old.next.second.flow), 0.0F);
   const V per_both = 1.0F / both_depths;
-  const V per_film_depth = per_both * (2 / scheme::kFilmShare);
+  const V per_film_depth = rough_quotient(2 / scheme::kFilmShare, both_depths);
   V of_first = from_first * lent_by(old.beside.first, own, per_film_depth);
   V of_second = from_second * lent_by(old.beside.second, own, per_film_depth);
   // A closed face has no velocity to give, so banks are slippery.
@@ -234,7 +256,7 @@ HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<
                                   depth, into_nook),
                      of_second);
   }
-  return fma((lengthways + (of_first + of_second)) * per_both, step.courant, kept);
+  return fma((lengthways + (of_first + of_second)) * per_both, step.courant, paid);
 }
 
 // The giver's depth is safe but blurs waves. Where the water is slow, and deep beside the changes
@@ -246,8 +268,8 @@ HWY_INLINE V centred(V depth, const Side<V>& here, const Side<V>& next) {
   return fma(within(to_mean, room), min(here.calm, next.calm), depth);
 }
 
-// The face from `here` to `next`, which lies east or south, is stepped in three stages. This is its
-// velocity before friction.
+// The face from `here` to `next`, which lies east or south, is stepped in stages. This is
+// what its velocity gains in one step, before friction.
 template <class V>
 HWY_INLINE V push_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
                        const Surroundings<V>& old) {
@@ -257,79 +279,111 @@ HWY_INLINE V push_face(const Coefficients& step, const Side<V>& here, const Side
 
 // Friction is implicit in the face's own velocity, which makes a quadratic equation.
 template <class V>
-HWY_INLINE V brake_face(const Side<V>& here, const Side<V>& next, V pushed) {
+HWY_INLINE V brake_face(const Side<V>& here, const Side<V>& next, V pushed, V stride) {
   const auto back = pushed < 0.0F;
-  const V half = pick(back, next.half_resistance, here.half_resistance);
+  const V half = fma(stride, pick(back, next.half_resistance, here.half_resistance), 0.5F);
   const V drag = pick(back, next.drag, here.drag);
-  return pushed / (half + sqrt(fma(half, half, drag * abs(pushed))));
+  return only(abs(pushed) >= scheme::kLeastSpeed,
+              pushed / (half + sqrt(fma(half, half, drag * (stride * abs(pushed))))));
 }
 
-// A face is closed if both its cells are dry, whatever else they hold.
+// Of the water that passes a face. It is 0 if both cells are dry, whatever else they hold.
 template <class V>
-HWY_INLINE Face<V> fill_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
-                             const Surroundings<V>& old, V pushed, V velocity) {
+HWY_INLINE V passing_depth(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                           V velocity) {
   // The water that can pass is the giver's, above the higher bed.
-  const auto back = pushed < 0.0F;
-  V depth = pick(back, next.depth, here.depth) - max(along(pushed, next.bed - here.bed), 0.0F);
-  const auto open = both(depth >= step.dry_depth, abs(pushed) >= scheme::kLeastSpeed);
-  depth = centred(min(depth, fma(2.0F, depth, step.onset)), here, next);
+  const V depth = pick(velocity < 0.0F, next.depth, here.depth) -
+                  max(along(velocity, next.bed - here.bed), 0.0F);
+  return only(both(depth >= step.dry_depth, velocity * velocity > 0.0F),
+              centred(min(depth, fma(2.0F, depth, step.onset)), here, next));
+}
 
-  // No flow exceeds the critical one for its energy. That makes every weir, breach and brink.
-  const auto fast = both(open, velocity * velocity > scheme::kCritical / 2 * depth);
-  if (any(fast)) {
-    const V across = (old.here.first.velocity + old.here.second.velocity) +
-                     (old.next.first.velocity + old.next.second.velocity);
-    const V squared_speed = fma(across * across, 1.0F / 16, velocity * velocity);
-    const V approach = pick(back, next.squared_approach, here.squared_approach);
-    const V head = fma(approach, scheme::kHeadPerSquaredSpeed, depth);
-    const V squared_critical = (scheme::kCritical * head) * (head * head);
-    const auto binds = both(fast, (depth * depth) * squared_speed > squared_critical);
-    if (any(binds)) depth = pick(binds, sqrt(squared_critical / squared_speed), depth);
-  }
-  const auto from_nook = pick(back, next.squared_entry, here.squared_entry) == 0.0F;
-  return {only(open, marked(velocity, from_nook)),
-          only(open, with_grain(velocity * depth, here.depth + next.depth))};
+template <class V>
+HWY_INLINE Face<V> fill_face(const Side<V>& here, const Side<V>& next, V velocity, V depth) {
+  const auto from_nook = pick(velocity < 0.0F, next.squared_entry, here.squared_entry) == 0.0F;
+  return {only(depth > 0.0F, marked(velocity, from_nook)),
+          only(depth > 0.0F, with_grain(velocity * depth, here.depth + next.depth))};
+}
+
+template <class V>
+HWY_INLINE auto may_choke(V velocity, V depth) {
+  return both(depth > 0.0F, velocity * velocity > scheme::kCritical / 2 * depth);
+}
+
+// No flow exceeds the critical one for its energy. That makes every weir, breach and brink.
+template <class V>
+HWY_INLINE V choked_depth(const Side<V>& here, const Side<V>& next, const Surroundings<V>& old,
+                          V velocity, V depth) {
+  const V across = (old.here.first.velocity + old.here.second.velocity) +
+                   (old.next.first.velocity + old.next.second.velocity);
+  const V squared_speed = fma(across * across, 1.0F / 16, velocity * velocity);
+  const V approach = pick(velocity < 0.0F, next.squared_approach, here.squared_approach);
+  const V head = fma(approach, scheme::kHeadPerSquaredSpeed, depth);
+  const V squared_critical = (scheme::kCritical * head) * (head * head);
+  const auto binds =
+      both(may_choke(velocity, depth), (depth * depth) * squared_speed > squared_critical);
+  return any(binds) ? pick(binds, sqrt(squared_critical / squared_speed), depth) : depth;
 }
 
 template <class V>
 HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
-                             const Surroundings<V>& old, const V* kick) {
-  V pushed = push_face(step, here, next, old);
-  if (kick) pushed = pushed + *kick;
-  return fill_face(step, here, next, old, pushed, brake_face(here, next, pushed));
+                             const Surroundings<V>& old, const V* kick, V stride) {
+  V push = push_face(step, here, next, old);
+  if (kick) push = push + *kick;
+  const V velocity = brake_face(here, next, fma(stride, push, old.own), stride);
+  const V depth = passing_depth(step, here, next, velocity);
+  return fill_face(here, next, velocity, choked_depth(here, next, old, velocity, depth));
 }
 
 // The old water from some cell on. `Load` reads one value there, or a vector of them.
 template <class V, V (*Load)(const float*)>
 class OldFaces {
  public:
-  HWY_INLINE OldFaces(const WaterView& old, Index row, Index column)
-      : velocities_{old.east_velocity.at(row, column), old.south_velocity.at(row, column)},
-        flows_{old.east.at(row, column), old.south.at(row, column)},
-        steps_{1, old.depth.stride} {}
+  OldFaces() = default;
+  HWY_INLINE OldFaces(const WaterView& old, Index row, Index column) {
+    for (const Index down : {-1, 0, 1}) {
+      rows_[0][down + 1] = {old.east_velocity.at(row + down, column),
+                            old.east.at(row + down, column)};
+      rows_[1][down + 1] = {old.south_velocity.at(row + down, column),
+                            old.south.at(row + down, column)};
+    }
+  }
+
+  // By so many values, such as the planes' stride.
+  HWY_INLINE OldFaces moved(Index by) const {
+    OldFaces faces;
+    for (const int axis : {0, 1}) {
+      for (const int row : {0, 1, 2})
+        faces.rows_[axis][row] = {opaque(rows_[axis][row].velocity + by),
+                                  opaque(rows_[axis][row].flow + by)};
+    }
+    return faces;
+  }
 
   // Axis 0 runs east, and axis 1 south.
   HWY_INLINE Pair<V> pair(int axis, Index at) const {
-    return {face(axis, at - steps_[axis]), face(axis, at)};
+    return {face(axis, at, axis, -1, 0), face(axis, at, axis, 0, 0)};
   }
 
   HWY_INLINE Surroundings<V> around(int axis, Index at) const {
-    const float* const own = velocities_[axis] + at;
-    const Index along = steps_[axis];
-    const Index across = steps_[1 - axis];
-    return {Load(own),          Load(own - along),
-            Load(own + along),  {face(axis, at - across), face(axis, at + across)},
-            pair(1 - axis, at), pair(1 - axis, at + along)};
+    const int other = 1 - axis;
+    return {face(axis, at, axis, 0, 0).velocity,
+            face(axis, at, axis, -1, 0).velocity,
+            face(axis, at, axis, 1, 0).velocity,
+            {face(axis, at, axis, 0, -1), face(axis, at, axis, 0, 1)},
+            {face(other, at, axis, 0, -1), face(other, at, axis, 0, 0)},
+            {face(other, at, axis, 1, -1), face(other, at, axis, 1, 0)}};
   }
 
  private:
-  HWY_INLINE Face<V> face(int axis, Index at) const {
-    return {Load(velocities_[axis] + at), Load(flows_[axis] + at)};
+  // The face of that `kind` of the cell which is so far `along` the axis and `across` it.
+  HWY_INLINE Face<V> face(int kind, Index at, int axis, Index along, Index across) const {
+    const Face<const float*>& row = rows_[kind][1 + (axis == 0 ? across : along)];
+    const Index aside = axis == 0 ? along : across;
+    return {Load(row.velocity + aside + at), Load(row.flow + aside + at)};
   }
 
-  const float* velocities_[2];
-  const float* flows_[2];
-  Index steps_[2];
+  Face<const float*> rows_[2][3];  // above, here and below
 };
 
 }  // namespace flood::kernel::HWY_NAMESPACE

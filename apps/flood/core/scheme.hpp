@@ -1,5 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <limits>
+
 // The constants of the scheme, which scheme-inl.hpp defines: the full shallow-water equations on a
 // staggered grid. journal/flood-staggered.md has the alternatives and their costs.
 namespace flood::scheme {
@@ -65,10 +71,39 @@ inline double depth_spared_by(int short_steps, double courant) {
          (kDeepCaution * kGravity * courant * courant);
 }
 
+// Slow water takes strides of 2, 4 or 8 steps. A face is stepped, by its whole stride, only at the
+// steps whose number that divides. In between it holds its flow, by which the water still moves at
+// every step (journal/flood-strides.md).
+inline constexpr int kLongestStride = 8;
+
+// A stride is at most these shares of the step that its waves and its current would allow. A front
+// can speed up much within one.
+inline constexpr double kStrideWaveAim = 0.97;
+inline constexpr double kStrideCurrentAim = 0.75;
+
+// Nor does a face move more than the inverse of this share of either cell's water in a stride. That
+// keeps an oblique flood wave within a cell, and a front from lending a film too much speed.
+inline constexpr float kUrgencyPerTurnover = 3.6F;
+
+// The longest stride that begins at the step of this number.
+inline int beat_of(std::int64_t step) {
+  return 1 << std::countr_zero(static_cast<std::uint64_t>(step) | kLongestStride);
+}
+
 // What a time step's length makes of the equations.
 struct Coefficients {
-  Coefficients(double time_step, double cell_size, float dry_depth, const DeepWater& deep = {})
+  Coefficients(double time_step, double cell_size, float dry_depth, const DeepWater& deep = {},
+               int beat = 0)
       : deep(deep),
+        beat(static_cast<float>(beat)),
+        due_urgency(beat == kLongestStride ? std::numeric_limits<float>::min()
+                                           : 0.5F / static_cast<float>(std::max(beat, 1))),
+        current_urgency(
+            static_cast<float>(kCurrentWeight / kStrideCurrentAim * time_step / cell_size)),
+        squared_wave_urgency(
+            static_cast<float>(std::pow(kWaveWeight / kStrideWaveAim * time_step / cell_size, 2))),
+        most_striding_depth(deep.short_steps > 0 ? deep.common_depth
+                                                 : std::numeric_limits<float>::max()),
         spared_depth(static_cast<float>(depth_spared_by(deep.short_steps, time_step / cell_size))),
         dry_depth(dry_depth),
         onset(-kOnset * dry_depth),
@@ -82,6 +117,11 @@ struct Coefficients {
                  static_cast<float>(kGravity * time_step * 1.42561641)} {}
 
   DeepWater deep;
+  float beat;                  // as beat_of, or 0 if all faces take every step
+  float due_urgency;           // from which on a cell's stride is at most the beat
+  float current_urgency;       // for each m/s
+  float squared_wave_urgency;  // for each m
+  float most_striding_depth;
   float spared_depth;
   float dry_depth;
   float onset;

@@ -206,6 +206,16 @@ TEST_P(Links, GarbageAndSilentCallersDisturbNothing) {
   EXPECT_EQ(a.network.traffic(lane).frames_dropped, 0);
 }
 
+TEST_P(Links, APeerThatIsTooBusyToShakeHandsIsNotCalledAgain) {
+  tcp::acceptor busy(loop, {asio::ip::address_v4::loopback(), 0});
+  a.network.send(format_address({"127.0.0.1", busy.local_endpoint().port()}), lane, {"ping"});
+  const tcp::socket first = busy.accept();
+  loop.run_for(6s);
+  busy.non_blocking(true);
+  std::error_code none_waits;
+  EXPECT_FALSE(busy.accept(none_waits).is_open());
+}
+
 TEST_P(Links, OnlyLargeFramesShowThatBytesFlow) {
   ASSERT_TRUE(reaches(a, b));
   for (int count = 0; count < 100; ++count) a.send(b, lane, {std::string(1000, 'x')});

@@ -18,7 +18,9 @@ using namespace std::chrono_literals;
 
 // The kernel would repeat a lost SYN only after a second, and then ever more slowly.
 constexpr std::array<Duration, 3> kConnectPatience{250ms, 500ms, 1s};
-constexpr Duration kHandshakePatience = 5s;
+// A busy machine takes all its callers' handshakes a step at a time. Those who gave up would only
+// begin again, and none would ever finish. The kernel's probes find a peer that is cut off sooner.
+constexpr Duration kHandshakePatience = 60s;
 constexpr std::size_t kMaxHelloBytes = 1024;
 
 // How long data may go unacknowledged. A bulk receiver may also keep its window shut for this long.
@@ -46,6 +48,14 @@ void tune(int socket, Lane lane) {
   }
 }
 
+// The connection then ends once the peer's host has been silent for the lane's patience.
+void probe_while_idle(int socket, bool probes) {
+  const int value = probes ? 1 : 0;
+  set_option(socket, TCP_KEEPIDLE, 1);
+  set_option(socket, TCP_KEEPINTVL, 1);
+  ::setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &value, sizeof value);
+}
+
 // Takes a connected socket through TLS and the hello, which the client says and the server hears.
 class Handshake : public Lobby::Guest, public std::enable_shared_from_this<Handshake> {
  public:
@@ -60,6 +70,7 @@ class Handshake : public Lobby::Guest, public std::enable_shared_from_this<Hands
 
   void start() {
     tune(socket_.native_handle(), hello_ ? hello_->lane : Lane::kBulk);
+    probe_while_idle(socket_.native_handle(), true);
     deadline_.async_wait([weak = weak_from_this()](std::error_code) {
       if (const auto self = weak.lock()) self->hang_up();
     });
@@ -118,7 +129,10 @@ class Handshake : public Lobby::Guest, public std::enable_shared_from_this<Hands
     return true;
   }
 
-  void finish() { done_(Connection{Descriptor(socket_.release()), std::move(tls_), *hello_}); }
+  void finish() {
+    probe_while_idle(socket_.native_handle(), false);
+    done_(Connection{Descriptor(socket_.release()), std::move(tls_), *hello_});
+  }
 
   tcp::socket socket_;
   asio::steady_timer deadline_;

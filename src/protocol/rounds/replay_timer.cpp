@@ -5,7 +5,7 @@
 namespace polder {
 
 void ReplayTimer::observe(const SeatWorkers& workers, const Orders& orders) {
-  if (is_over_ || !workers.is_started()) return;
+  if (is_over_ || !context_.decisions.has_stencil || !workers.is_started()) return;
   const Round saved = orders.standing.start.value().position[kJobLevel].sent;
   const Round horizon = orders.limits.front().horizon;
   const Round sent = workers.spread().slowest[kJobLevel].sent;

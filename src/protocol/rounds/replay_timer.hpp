@@ -10,7 +10,8 @@ class ReplayTimer {
   // As the view begins.
   ReplayTimer(Context& context, Seat seat) : context_(context), seat_(seat), began_(context.now) {}
 
-  // Call it on every turn once the view has orders. It notes only a replay of rounds of the job.
+  // Call it on every turn once the view has orders. It goes by rounds of the job, which tell
+  // how far a replay has come only in a program with a stencil.
   void observe(const SeatWorkers& workers, const Orders& orders);
 
  private:

@@ -50,7 +50,7 @@ The second row is 1.6 to 1.8 times the first, and has the digest of the same pro
 
 - Two barriers for each advance, also if nobody reads. Nothing tells a worker whether others will. The flood does not, so it declares its stencil closed.
 - The second barrier gathers 56 bytes from each holder whose box has moved, to every worker.
-- A read waits until the owner next waits, and through a recovery of the owner's pod. An array's partner would answer meanwhile.
+- A read waited until the owner next waited, and through a recovery of the owner's pod. Fields are now [also published](reads-on-demand.md), when that is cheap.
 - What is read stays in the reader's log of observed values until a job save. So whole fields belong in Zarr or `own()`.
 - A job that 0.3.0 began keeps its rounds, by which it numbers its printed lines. Its stencils stay closed.
 

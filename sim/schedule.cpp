@@ -31,9 +31,11 @@ constexpr const char* kWithoutMajority = "resumed without a majority";
 
 Features features_of(std::uint64_t seed) {
   Random random(mix(seed, 3));
-  return {.observes = random.percent(35),
+  const bool reads_on_demand = seed >= kFirstSeedOnDemand && seed < kFirstSeedOfSwaps;
+  return {.observes = random.percent(35) || reads_on_demand,
           .relayouts = random.percent(25),
-          .fetches = seed >= kFirstSeedWithFetches};
+          .fetches = seed >= kFirstSeedWithFetches,
+          .reads_on_demand = reads_on_demand};
 }
 
 // Seats then outlast a crash whenever they can, whatever else the program does.

@@ -9,6 +9,8 @@ namespace polder::sim {
 
 // The programs of lower seeds, which tests pin, stay without Features::fetches.
 inline constexpr std::uint64_t kFirstSeedWithFetches = 1'000'000'000;
+// From here on, programs of arrays observe, and their open arrays are so on demand.
+inline constexpr std::uint64_t kFirstSeedOnDemand = 2'000'000'000;
 
 // Runs the seed's program in the seed's world, through its faults and any resumes, to the end.
 // Throws Violation if a promise is broken.

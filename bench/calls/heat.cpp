@@ -1,6 +1,7 @@
 // Heat on a square of floats, as a stencil or as an array, with scattered reads and adds.
-// Usage: bench-heat stencil|closed-stencil|array|closed-array SIZE STEPS EVERY POINTS
-// Each worker reads and adds at POINTS cells after each EVERY steps. A closed array fetches them.
+// Usage: bench-heat stencil|closed-stencil|array|closed-array|on-demand-array SIZE STEPS EVERY
+// POINTS Each worker reads and adds at POINTS cells after each EVERY steps. A closed array fetches
+// them.
 #include <bit>
 #include <chrono>
 #include <cstdio>
@@ -102,7 +103,7 @@ void as_array(polder::Job& job, const Plan& plan) {
   }
   time(job, plan, [&](const polder::Step& step) {
     for (auto& inner : job.supersteps(plan.every)) take_step(inner, heat);
-    if (plan.access == polder::Access::kOpen) return couple(step, heat, plan);
+    if (plan.access != polder::Access::kClosed) return couple(step, heat, plan);
     if (plan.points > 0) step.fetch(fetched, heat, points_of(step, plan, step.number()));
   });
   print_digest(job, heat);
@@ -113,10 +114,12 @@ void as_array(polder::Job& job, const Plan& plan) {
 int main(int argc, char** argv) {
   polder::Job job;
   if (argc != 6)
-    job.fail("usage: bench-heat [closed-]stencil|[closed-]array SIZE STEPS EVERY POINTS");
+    job.fail(
+        "usage: bench-heat [closed-]stencil|[closed-|on-demand-]array SIZE STEPS EVERY POINTS");
   const std::string_view form = argv[1];
-  const Plan plan{form.starts_with("closed") ? polder::Access::kClosed : polder::Access::kOpen,
-                  std::stoll(argv[2]), std::stoll(argv[3]), std::stoll(argv[4]),
-                  std::stoll(argv[5])};
+  using enum polder::Access;
+  const polder::Access open = form.starts_with("on-demand") ? kOpenOnDemand : kOpen;
+  const Plan plan{form.starts_with("closed") ? kClosed : open, std::stoll(argv[2]),
+                  std::stoll(argv[3]), std::stoll(argv[4]), std::stoll(argv[5])};
   form.ends_with("stencil") ? as_stencil(job, plan) : as_array(job, plan);
 }

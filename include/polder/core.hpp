@@ -250,6 +250,7 @@ class Worker {
   virtual Iteration open_loop(int level, Index count, Site site) = 0;
   virtual Iteration end_superstep(StepId step, Ending ending) = 0;
   virtual void end_loop(StepId step) = 0;
+  virtual void will_not_jump(StepId step) = 0;     // so what its views show need not be kept
   virtual void abandon(StepId step) noexcept = 0;  // an exception has left the superstep
   virtual void arrive(StepId step) = 0;
   virtual void arrive_with(StepId step, ArrayId array, std::span<const Box<3>> boxes) = 0;

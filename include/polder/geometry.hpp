@@ -101,6 +101,10 @@ enum class Access : std::uint8_t {
   kOpen,       // any worker, at any index; boundaries above the pod copy the pages that changed
   kOpenInPod,  // a worker, at the indices that its own pod holds
   kClosed,     // nobody, not even the owner
+  // As kOpen, but in short supersteps only the cells that are read travel, which is several times
+  // as fast. It is not the default, since a read may then wait for a crashed owner's pod to
+  // recover. See journal/reads-on-demand.md.
+  kOpenOnDemand,
 };
 
 struct ArrayOptions {

@@ -39,6 +39,16 @@ class [[nodiscard]] Loop {
   }
   std::default_sentinel_t end() const { return {}; }
 
+  // The same loop, with `body(step)` as its body. Nothing can jump out of that, so no superstep
+  // ever has to run again, and update() need not copy the cells that it is about to change.
+  template <std::invocable<Step&> Body>
+  void for_each(Body body) {
+    for (Step& step : *this) {
+      worker_.will_not_jump(step.id_);
+      body(step);
+    }
+  }
+
  private:
   bool running() const { return step_.id_ != core::StepId{}; }
   void end_superstep(core::Ending ending) {

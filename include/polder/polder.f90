@@ -8,6 +8,7 @@ module polder
 
   integer, parameter :: POLDER_PUT = 0, POLDER_ADD = 1, POLDER_MIN = 2, POLDER_MAX = 3
   integer, parameter :: POLDER_OPEN = 0, POLDER_OPEN_IN_POD = 1, POLDER_CLOSED = 2
+  integer, parameter :: POLDER_OPEN_ON_DEMAND = 3
   integer, parameter :: POLDER_TO_READ = 0, POLDER_TO_WRITE = 1, POLDER_TO_OVERWRITE = 2
   integer, parameter :: POLDER_TO_UPDATE = 3
 

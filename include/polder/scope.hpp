@@ -5,6 +5,7 @@
 #include <exception>
 #include <source_location>
 
+#include "polder/read_kinds.hpp"
 #include "polder/variables.hpp"
 
 namespace polder {
@@ -72,12 +73,14 @@ class Scope {
   // holds both this worker and its owner. Each call waits for at most one round trip.
   template <class T, std::size_t N>
   T get(Array<T, N> array, Value<Point<N>> point) const {
+    allow_reads<T, N>();
     T value;
     worker_->gather(id_, array.id, point.at, std::as_writable_bytes(std::span(&value, 1)));
     return value;
   }
   template <class T, std::size_t N>
   std::vector<T> gather(Array<T, N> array, Values<Point<N>> points) const {
+    allow_reads<T, N>();
     std::vector<T> values(points.size());
     worker_->gather(id_, array.id, core::indices_of(points),
                     std::as_writable_bytes(std::span(values)));
@@ -85,6 +88,7 @@ class Scope {
   }
   template <class T, std::size_t N>
   void get(Array<T, N> array, Value<Box<N>> box, Value<std::span<T>> out) const {  // row-major
+    allow_reads<T, N>();
     worker_->read_box(id_, array.id, core::widen(box), std::as_writable_bytes(out));
   }
   template <class T, std::size_t N>

@@ -271,6 +271,7 @@ void bind_zarr(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_core, module) {
+  polder::core::read_kinds = polder::core::kAllReadKinds;
   py::register_exception<UsageError>(module, "Error", PyExc_RuntimeError);
   py::class_<Worker> worker(module, "Worker");
   worker.def(py::init<>());

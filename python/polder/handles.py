@@ -24,6 +24,7 @@ class Access(enum.IntEnum):
     OPEN = 0
     OPEN_IN_POD = 1
     CLOSED = 2
+    OPEN_ON_DEMAND = 3
 
 
 @dataclass(frozen=True)

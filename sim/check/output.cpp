@@ -149,7 +149,8 @@ void OutputCheck::follow_resume(const Plan& plan) {
 
 void OutputCheck::on_input(Agent&, Input& input) {
   const auto* said = std::get_if<input::WorkerSaid>(&input);
-  if (const auto* observed = said ? std::get_if<from_worker::Observed>(&said->message) : nullptr) {
+  if (const auto* observed = said ? std::get_if<from_worker::Observed>(&said->message) : nullptr;
+      observed != nullptr && !observed->is_derived) {
     const Round sent = observed->position[kJobLevel].sent;
     first_observed_ = std::min(first_observed_.value_or(sent), sent);
     require(sent >= replayed_, "rank {} observed afresh before round {}, which was printed",

@@ -151,6 +151,9 @@ Script random_declarations(Random& random, const Shape& shape, Features features
   Script script{.shape = shape, .features = features, .mailbox = random_access(random, widest)};
   for (auto count = random.between(1, 3); count > 0; --count) {
     script.arrays.push_back(random_array(random, script, widest));
+    if (Access& access = script.arrays.back().options.access;
+        features.reads_on_demand && access == Access::kOpen)
+      access = Access::kOpenOnDemand;
   }
   const Atlas atlas(script.shape, script.arrays);
   for (auto count = random.below(5); count > 0; --count) {

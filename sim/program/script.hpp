@@ -216,8 +216,9 @@ struct op::Loop {
 struct Features {
   bool observes = false;
   bool relayouts = false;
-  std::string store;     // for Zarr output. With none it writes no file
-  bool fetches = false;  // and has ghosts, periodic halos, scans, places and rows of sums
+  std::string store;             // for Zarr output. With none it writes no file
+  bool fetches = false;          // and has ghosts, periodic halos, scans, places and rows of sums
+  bool reads_on_demand = false;  // its open arrays are so
 };
 
 struct Script {

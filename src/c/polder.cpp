@@ -29,6 +29,8 @@ polder::Job* started = nullptr;
   std::exit(1);
 }
 
+[[maybe_unused]] const auto& kMayReadAnyArray = core::kAddedBeforeMain<core::kAllReadKinds>;
+
 core::Worker& worker() { return polder::c::job().untyped(); }
 
 core::StepId id(polder_step step) { return core::StepId{step.id}; }

@@ -16,6 +16,7 @@ enum class SpaceKind : std::uint8_t {
   kSight,      // what a view showed in a superstep that left its loop
   kPages,      // a stretch of memory, whose pages are numbered by their addresses
   kField,      // a worker's box of a stencil's field, as it was at the job's last boundary
+  kOnDemand,   // the same of an array with Access::kOpenOnDemand
 };
 
 inline constexpr std::size_t kMaxDeclarations = 0xffff;
@@ -25,6 +26,10 @@ inline SpaceId space_id(SpaceKind kind, std::size_t number = 0, Level level = {}
 }
 
 inline SpaceKind kind_of(SpaceId space) { return static_cast<SpaceKind>(index(space) >> 24); }
+// Whether a round may leave it out, so that its owner must answer reads.
+inline bool may_be_withheld(SpaceId space) {
+  return kind_of(space) == SpaceKind::kField || kind_of(space) == SpaceKind::kOnDemand;
+}
 inline std::size_t number_of(SpaceId space) { return index(space) & kMaxDeclarations; }
 
 }  // namespace polder

@@ -37,6 +37,9 @@ struct Lookup {
   POLDER_FIELDS(owner, level, round, space, spans)
 };
 
+// To publish and mirror a byte takes about a twentieth of this.
+inline constexpr Duration kTimeWorthAByte = std::chrono::nanoseconds(60);
+
 // Where a worker's time has gone since it started.
 struct TimeSpent {
   std::vector<Duration> waiting;  // for deliveries, by level
@@ -78,7 +81,8 @@ struct Send {
   // So many of the next ranks have the same position and claim, and the rest of their parts is in
   // here too. Only the agent joins parts so, and only those that it finds at a table.
   std::uint32_t followers = 0;
-  POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers)
+  std::uint64_t withheld_bytes = 0;  // that the worker will publish if the superstep lasts
+  POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers, withheld_bytes)
 };
 
 // What pod-mates may look up until they pass the round after this one. It follows the round, for a
@@ -87,9 +91,10 @@ struct Send {
 struct Reveal {
   Round round{};
   Versions versions;
-  std::uint64_t ticket = 0;  // if it answers a Demand for a field instead
+  std::uint64_t ticket = 0;  // if it answers a Demand for spans instead
   Blob cells;
-  POLDER_FIELDS(round, versions, ticket, cells)
+  bool is_late = false;  // the versions are what that round of the job has withheld
+  POLDER_FIELDS(round, versions, ticket, cells, is_late)
 };
 
 // Answered by one Found. A worker has one Read outstanding at a time.
@@ -255,9 +260,11 @@ struct RoomToSave {
 struct Demand {
   Round round{};
   SpaceId space{};
-  std::uint64_t ticket = 0;  // if the space is a field's: any worker may ask, and only for `spans`
+  std::uint64_t ticket =
+      0;  // if the job's round has withheld it: any worker may ask, and only for `spans`
   std::vector<ByteSpan> spans;
-  POLDER_FIELDS(round, space, ticket, spans)
+  bool is_late = false;  // nobody waits, but it is time to publish what that round has withheld
+  POLDER_FIELDS(round, space, ticket, spans, is_late)
 };
 
 // No resume will take back a value that the worker's state rests on.

@@ -5,27 +5,11 @@
 #include <cmath>
 
 #include "model/environment.hpp"
-#include "model/reductions.hpp"
 #include "os/ipc/input_socket.hpp"
-#include "worker/rounds/message_runs.hpp"
-#include "worker/saves/old_messages.hpp"
+#include "worker/call_guards.hpp"
 
 namespace polder::worker {
 namespace {
-
-using core::ArrayId;
-using core::MailboxId;
-using core::StateId;
-using core::StepId;
-
-// A reprise has zeros for a read that its journal lacks.
-void copy_unless_same(std::optional<Bytes> value, std::span<std::byte> out) {
-  if (!value || value->empty()) {
-    std::ranges::fill(out, std::byte{});
-  } else if (value->data() != out.data()) {
-    copy_bytes(*value, out.data());
-  }
-}
 
 std::vector<int> as_ints(const std::vector<Rank>& ranks) {
   std::vector<int> ints;
@@ -37,17 +21,6 @@ input_socket::Place place_in(const LoopStack& loops) {
   using enum input_socket::Place;
   if (loops.outside_loops()) return kOutsideLoops;
   return loops.reentering() ? kOnTheWayIn : kInSuperstep;
-}
-
-void check_collective(const LoopFrame& frame, const PrivateBytes& state, bool is_only_one) {
-  if (frame.phase != LoopFrame::Phase::kRunning) {
-    throw UsageError(
-        fmt::format("the collective into '{}' comes after arrive(). Move it before", state.name()));
-  }
-  if (is_only_one) return;
-  throw UsageError(fmt::format(
-      "two different collectives of one superstep go into '{}'. Give each its own state",
-      state.name()));
 }
 
 }  // namespace
@@ -75,62 +48,6 @@ void Worker::refuse(std::string_view message) {
   if (std::exchange(status_, Status::kFailed) != Status::kFailed)
     agent_.send(from_worker::Fail{failure_ = message});
   throw UsageError(failure_);
-}
-
-template <class Call>
-auto Worker::checked(Call call) {
-  std::string mistake;
-  try {
-    return call();
-  } catch (const UsageError& error) {
-    mistake = error.what();
-  }
-  fail(mistake);  // outside the handler, as a port may switch fibers
-}
-
-template <class Call>
-auto Worker::running(Call call) {
-  if (status_ == Status::kFinished) fail("the job was used after finish()");
-  if (status_ == Status::kObserving) {
-    fail(
-        "the function given to observe() called Polder. A replay skips it, so make the call "
-        "outside");
-  }
-  if (status_ != Status::kRunning) {
-    fail("an exception left this superstep before its boundary. Catch it inside the loop's body");
-  }
-  return checked(call);
-}
-
-template <class Call>
-auto Worker::declaration(Call call) {
-  const auto declared = running([&] {
-    if (!loops_.outside_loops()) throw UsageError("declarations must come outside all loops");
-    return call();
-  });
-  checked([&] { supersteps_.check_declaration(); });
-  return declared;
-}
-
-template <class Call>
-void Worker::effect(StepId step, Call call) {
-  running([&] {
-    if (step == StepId{}) throw UsageError("only a superstep may write");
-    LoopFrame& frame = loops_.find(step);
-    if (!loops_.reentering()) call(frame);
-  });
-}
-
-template <class Call>
-std::optional<Bytes> Worker::journalled(StepId step, std::uint64_t source, Call call,
-                                        Reread reread) {
-  return running([&]() -> std::optional<Bytes> {
-    loops_.find(step);
-    if (loops_.reentering()) return loops_.replay(source);
-    const Bytes value = call();
-    loops_.journal().record(source, value, std::move(reread));
-    return value;
-  });
 }
 
 Level Worker::to_level(int level) const {
@@ -407,46 +324,6 @@ std::vector<core::Packet> Worker::end_swap(StepId step) {
   return boundaries_.end_swap();
 }
 
-ArrayId Worker::declare_field(const core::HeldField& field) {
-  return running([&] { return fields().add(field); });
-}
-
-void Worker::will_move(ArrayId field) {
-  if (fields()[field].grid != nullptr && fields().are_open() && boundaries_.split(kJobLevel)) {
-    fail(
-        "revert() of an open stencil cannot come between the job's arrive() and wait(). Move it "
-        "before");
-  }
-  will_change(field);
-}
-
-void Worker::fence_fields(StepId step) {
-  if (fields().are_open()) effect(step, [&](LoopFrame& frame) { supersteps_.fence(frame); });
-}
-
-void Worker::read_field(StepId step, ArrayId field, std::span<std::byte> out,
-                        const core::Observation& read) {
-  if (out.empty()) return;
-  const auto observe = [&] {
-    if (boundaries_.split(kJobLevel)) {
-      throw UsageError(
-          fmt::format("field '{}' was read between the job's arrive() and wait(). Move the read "
-                      "before or after",
-                      fields()[field].name));
-    }
-    supersteps_.footprint().end_before_observing();
-    const Bytes values = field_observer_.observe(boundaries_.position(), read);
-    if (values.size() == out.size()) return values;
-    throw UsageError(
-        fmt::format("the program is not deterministic: a replay reads other cells of field '{}'",
-                    fields()[field].name));
-  };
-  copy_unless_same(
-      journalled(step, source_of_value(ValueKind::kField, number_of_field(field), out.size()),
-                 observe),
-      out);
-}
-
 void Worker::finish() {
   if (status_ == Status::kFinished) return;
   running([&] {
@@ -455,154 +332,6 @@ void Worker::finish() {
     });
   });
   status_ = Status::kFinished;
-}
-
-std::byte* Worker::open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes) {
-  for (const Box3& box : boxes) array.require_owned(box);
-  if (loops_.reentering()) return supersteps_.stand_ins().tile(array).open_view(mode, boxes);
-  if (mode != core::ViewMode::kRead && loops_.innermost().phase == LoopFrame::Phase::kPassed) {
-    throw UsageError(fmt::format(
-        "a writable view of array '{}' was taken after wait(), so no boundary would follow it. "
-        "Take it in an inner loop, or in the next superstep",
-        array.name()));
-  }
-  // A split boundary shows others the whole tile, with the cells that are yet to be set. They get
-  // their old values, unless this loop has shown that it does not split.
-  const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(array.id()) &&
-                     (loops_.innermost().number == 0 || boundaries_.may_split_pod());
-  if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
-  supersteps_.stand_ins().note_view(array, boundaries_.view_clock());
-  if (mode == core::ViewMode::kUpdate) {
-    loops_.journal().settle_reads_of(array.id());
-    boundaries_.publisher().prepare_update(array.id());
-  }
-  return array.tile().open_view(mode, boxes);
-}
-
-core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
-                           std::span<const Box3> boxes) {
-  if (is_field(id) && (mode == core::ViewMode::kRead || mode == core::ViewMode::kUpdate)) {
-    const Field& field = *running([&] { return &fields().accessible(id); });
-    core::RawView view =
-        field.grid->holder->view(step, field.number, mode == core::ViewMode::kUpdate);
-    view.clock = &boundaries_.view_clock();
-    view.taken_at = *view.clock;
-    return view;
-  }
-  begin_view(step);
-  boundaries_.open_view();
-  std::byte* const buffer = checked([&] { return open_view(catalog_[id], mode, boxes); });
-  const bool writable = mode != core::ViewMode::kRead;
-  const TileFormat& format = catalog_[id].tile().format();
-  const std::uint64_t& clock = boundaries_.view_clock();
-  return {buffer + format.origin,
-          format.tile,
-          writable ? format.tile : format.reach,
-          format.plane_bytes,
-          format.row_bytes,
-          &clock,
-          clock};
-}
-
-void Worker::begin_view(StepId step) {
-  effect(step, [](LoopFrame&) {});
-  checked([&] { loops_.note_view(); });
-}
-
-bool Worker::view_keepsake(StepId step) {
-  begin_view(step);
-  return !loops_.reentering();
-}
-
-std::optional<std::string> Worker::recall(std::function<std::vector<Bytes>()> describe) {
-  if (loops_.reentering()) return supersteps_.stand_ins().keepsake();
-  supersteps_.stand_ins().note_keepsake(std::move(describe));
-  return std::nullopt;
-}
-
-void Worker::run_once(const std::function<void()>& work) {
-  if (loops_.reentering()) return;
-  const bool was_paused = loops_.journal().set_paused(true);
-  try {
-    work();
-  } catch (...) {
-    loops_.journal().set_paused(was_paused);
-    throw;
-  }
-  loops_.journal().set_paused(was_paused);
-}
-
-void Worker::refuse_view(ArrayId id, const core::RawView& view, Point3 point) {
-  const core::ArrayInfo array = info(id);
-  if (*view.clock != view.taken_at) {
-    fail(fmt::format("a view of array '{}' was used after its superstep's boundary. Take it again",
-                     array.name));
-  }
-  fail(fmt::format("index {} is out of range for this view of array '{}', which reaches {}",
-                   describe(point, array.dimensions), array.name,
-                   describe(view.reach, array.dimensions)));
-}
-
-void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
-                    std::span<std::byte> out) {
-  if (is_field(array)) {
-    const auto cells =
-        running([&] { return fields().accessible(array).checked(points, out.size()); });
-    return read_field(step, array, out,
-                      [&] { return boundaries_.field_reads().gather(array, cells); });
-  }
-  const auto read = [&] {
-    reader_.gather(catalog_[array], points, out);
-    return out;
-  };
-  copy_unless_same(
-      journalled(step, source_of_value(ValueKind::kArray, index(array), out.size()), read), out);
-}
-
-void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
-  if (is_field(array)) {
-    running([&] { fields().accessible(array).check(box, out.size()); });
-    return read_field(step, array, out,
-                      [&] { return boundaries_.field_reads().read_box(array, box); });
-  }
-  const auto read = [this, array, box](std::span<std::byte> room) {
-    reader_.read_box(catalog_[array], box, room);
-    return room;
-  };
-  const std::uint64_t source = source_of_value(ValueKind::kArray, index(array), out.size());
-  // The tile may change under an open update(), and when a view follows an arrive().
-  const bool stays = loops_.innermost().phase != LoopFrame::Phase::kArrived &&
-                     !checked([&] { return catalog_[array].tile().is_updating(); });
-  const auto first_read = [&] { return read(out); };
-  copy_unless_same(journalled(step, source, first_read, stays ? Reread(read) : Reread()), out);
-}
-
-void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,
-                     Bytes values) {
-  effect(step, [&](LoopFrame&) {
-    if (is_field(array)) {
-      boundaries_.field_writes().scatter(array, operation, points, values);
-      const Field& field = fields()[array];
-      return supersteps_.footprint().note_writes(field.name, field.element, std::as_bytes(points),
-                                                 values);
-    }
-    boundaries_.outbox().scatter(catalog_[array], operation, points, values, agent_.allocator());
-    supersteps_.footprint().note_writes(catalog_[array], std::as_bytes(points), values);
-  });
-}
-
-void Worker::write_box(StepId step, ArrayId array, Operation operation, const Box3& box,
-                       Bytes values) {
-  effect(step, [&](LoopFrame&) {
-    if (is_field(array)) {
-      boundaries_.field_writes().write_box(array, operation, box, values);
-      const Field& field = fields()[array];
-      return supersteps_.footprint().note_writes(field.name, field.element, core::bytes_of(box),
-                                                 values);
-    }
-    boundaries_.outbox().write_box(catalog_[array], operation, box, values, agent_.allocator());
-    supersteps_.footprint().note_writes(catalog_[array], core::bytes_of(box), values);
-  });
 }
 
 void Worker::keep(core::Variable variable) {
@@ -628,130 +357,6 @@ PrivateBytes& Worker::changeable(StateId state) {
   if (!catalog_.holds_ghosts(state)) return catalog_[state];
   throw UsageError(fmt::format("'{}' holds ghosts, which only boundaries change. Use another list",
                                catalog_[state].name()));
-}
-
-Collective& Worker::collective(LoopFrame& frame, StateId result, Collective::Kind kind, Rank root) {
-  const PrivateBytes& state = changeable(result);
-  Collective& collective =
-      frame.collectives.by_result.try_emplace(result, kind, state.element().type, root)
-          .first->second;
-  check_collective(
-      frame, state,
-      collective.kind == kind && collective.root == root && !frame.requests.contains(result));
-  return collective;
-}
-
-Request& Worker::request(LoopFrame& frame, StateId result, const Request::Terms& terms) {
-  Request& request = frame.requests.try_emplace(result, Request{terms}).first->second;
-  check_collective(frame, catalog_[result],
-                   request.terms == terms && !frame.collectives.by_result.contains(result));
-  return request;
-}
-
-void Worker::reduce(StepId step, StateId result, Operation operation, Bytes values) {
-  effect(step, [&](LoopFrame& frame) {
-    collective(frame, result, reduction_of(operation)).reduce(values);
-  });
-}
-
-void Worker::reduce_each(StepId step, StateId result, Operation operation, Bytes values) {
-  effect(step, [&](LoopFrame& frame) {
-    const core::Type type = changeable(result).element().type;
-    const std::size_t width =
-        with_number_type(type, [&](auto zero) { return values.size() / sizeof zero; });
-    request(frame, result, {Request::Form::kEach, reduction_of(operation), type, width}).given +=
-        chars_in(values);
-  });
-}
-
-void Worker::reduce_before(StepId step, StateId result, Operation operation, Bytes values) {
-  effect(step, [&](LoopFrame& frame) {
-    Collective own =
-        reduce_rows(reduction_of(operation), changeable(result).element().type, 1, values);
-    std::string& given = request(frame, result, {Request::Form::kBefore, own.kind, own.type}).given;
-    merge_value(own, given);
-    given = std::move(own.value);
-  });
-}
-
-void Worker::find_place(StepId step, StateId result, Operation operation, core::Type type,
-                        Bytes values, Index first) {
-  effect(step, [&](LoopFrame& frame) {
-    const Collective::Kind kind = reduction_of(operation);
-    if (kind == Collective::Kind::kSum || changeable(result).element().type != core::Type::kInt64) {
-      throw UsageError(
-          "a place is that of a min or a max, and goes into a state of 64-bit integers");
-    }
-    if (first < 0 || first > Index{1} << 62)
-      throw UsageError(fmt::format("places must start between 0 and 2^62, not at {}", first));
-    Collective own = polder::find_place(kind, type, values, first);
-    std::string& given = request(frame, result, {Request::Form::kPlace, kind, type}).given;
-    merge_value(own, given);
-    given = std::move(own.value);
-  });
-}
-
-void Worker::fetch(StepId step, StateId result, ArrayId array, std::span<const Index> points) {
-  effect(step, [&](LoopFrame& frame) {
-    const PrivateBytes& list = changeable(result);
-    const core::Element& cell = catalog_[array].element();
-    if (list.element().type != cell.type || list.element().size != cell.size) {
-      throw UsageError(
-          fmt::format("a fetch from array '{}' needs a list of the same type, which '{}' is not",
-                      catalog_[array].name(), list.name()));
-    }
-    request_fetch(frame, result, array, points);
-  });
-}
-
-void Worker::request_fetch(LoopFrame& frame, StateId result, ArrayId array,
-                           std::span<const Index> points) {
-  require_in_group(catalog_[array], points, frame.level);
-  request(frame, result, {.form = Request::Form::kFetch, .array = array}).given +=
-      chars_in(std::as_bytes(points));
-}
-
-void Worker::broadcast(StepId step, StateId result, Bytes values, int root) {
-  effect(step, [&](LoopFrame& frame) {
-    if (!agent_.shape().group(frame.level, agent_.rank()).contains(to_rank(root))) {
-      throw UsageError(fmt::format("the broadcast's root, rank {}, is in another group", root));
-    }
-    auto& parts = collective(frame, result, Collective::Kind::kBroadcast, to_rank(root)).parts;
-    if (root == rank()) parts[agent_.rank()] = chars_in(values);
-  });
-}
-
-void Worker::all_gather(StepId step, StateId result, Bytes values) {
-  effect(step, [&](LoopFrame& frame) {
-    collective(frame, result, Collective::Kind::kGather).parts[agent_.rank()] += chars_in(values);
-  });
-}
-
-void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
-  effect(step, [&](LoopFrame&) {
-    const PrivateBytes& mailbox = catalog_[id];
-    const Level level = agent_.shape().level_between(agent_.rank(), to_rank(rank));
-    if (!catalog_.mailbox_open_at(id, level)) {
-      throw UsageError(fmt::format("mailbox '{}' is closed to rank {}. Declare it Access::kOpen",
-                                   mailbox.name(), rank));
-    }
-    boundaries_.outbox().post(level, to_rank(rank), id, mailbox.element().size, values,
-                              agent_.allocator());
-    supersteps_.footprint().note_messages(mailbox, rank, values);
-  });
-}
-
-std::vector<core::Packet> Worker::receive(StepId step, MailboxId mailbox) {
-  if (auto old = running([&] { return old_messages::replay(loops_, catalog_, mailbox); })) {
-    return runs_by_sender(bytes_in(returned_ = std::move(*old)));
-  }
-  const auto take = [&] {
-    returned_.clear();
-    returned_.swap(catalog_[mailbox].edit());  // so both keep their memory
-    return bytes_in(returned_);
-  };
-  const std::uint64_t source = source_of_value(ValueKind::kMailbox, index(mailbox));
-  return runs_by_sender(journalled(step, source, take).value_or(Bytes{}));
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {

@@ -4,6 +4,7 @@
 #include "polder/binding.hpp"
 #include "polder/pages.hpp"
 #include "worker/arrays/reader.hpp"
+#include "worker/fields/field_reads.hpp"
 #include "worker/loops/observer.hpp"
 #include "worker/loops/supersteps.hpp"
 #include "worker/used_paths.hpp"
@@ -59,6 +60,7 @@ class Worker : public core::Worker {
   core::Iteration open_loop(int level, Index count, core::Site site) override;
   core::Iteration end_superstep(core::StepId step, core::Ending ending) override;
   void end_loop(core::StepId step) override;
+  void will_not_jump(core::StepId step) override { without_jump_ = step; }
   void abandon(core::StepId step) noexcept override;
   void arrive(core::StepId step) override;
   void arrive_with(core::StepId step, core::ArrayId array, std::span<const Box3> boxes) override;
@@ -149,7 +151,9 @@ class Worker : public core::Worker {
   Fields& fields() { return boundaries_.fields(); }
   Box3 tile_of_field(core::ArrayId field, int rank);
   void read_field(core::StepId step, core::ArrayId field, std::span<std::byte> out,
-                  const core::Observation& read);
+                  const std::function<void(FieldRead&)>& read);
+  Bytes observe_read(std::string_view name, std::span<std::byte> out,
+                     const std::function<void()>& read);
   void begin_view(core::StepId step);
   std::byte* open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes);
   Level to_level(int level) const;
@@ -166,12 +170,13 @@ class Worker : public core::Worker {
   Boundaries boundaries_;
   Reader reader_;
   Observer observer_{agent_};
-  Observer field_observer_{agent_, true};
+  Observer read_observer_{agent_, true};  // of what may have been withheld
   LoopStack loops_;
   UsedPaths paths_;
   std::map<core::StateId, std::function<void(Index, core::Settling)>> settlers_;
   std::vector<core::StateId> unsettled_;  // at the start of this run
   Supersteps supersteps_;
+  core::StepId without_jump_{};
   Status status_ = Status::kRunning;
   std::string failure_;
   std::string returned_;  // by the last call, if nothing else holds those bytes

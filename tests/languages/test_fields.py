@@ -1,5 +1,7 @@
 """A stencil's fields as global arrays, on real processes and from each language."""
 
+import signal
+
 import numpy as np
 import pytest
 import xarray
@@ -63,7 +65,7 @@ def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_pat
         import os
         grid = polder.Stencil(job, "grid", (60, 70), 1)
         heat, is_open = grid.field(np.int64), job.state("is open", np.int32)
-        copy = job.list("copy", np.int64)
+        copy, fetched = job.list("copy", np.int64), job.list("fetched", np.int64)
         def kernel(cells):
             cells.write(heat)[...] = cells.read(heat)[:-2, 1:-1] + cells.read(heat)[1:-1, 2:]
         for step in job.once():
@@ -77,11 +79,13 @@ def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_pat
             own = points[job.rank]
             assert np.array_equal(step.get(heat, own), cells[own[:, 0], own[:, 1]])
             step.add(heat, own, 1)
+            step.fetch(fetched, heat, own)
             np.add.at(cells, (points[..., 0], points[..., 1]), 1)
             step.set(copy, cells)
             step.print(6 * step.number + job.rank)
             step.min(is_open, int(step.observe(lambda: os.path.exists({str(gate)!r}))))
             step.wait()
+            assert np.array_equal(step.get(fetched), cells[own[:, 0], own[:, 1]])
             if step.get(is_open):
                 step.end_loop()
         """
@@ -105,3 +109,52 @@ def test_reads_and_adds_are_right_through_a_crash_in_each_pod(start_job, tmp_pat
     if victim == 0:  # the root's crash may repeat the lines that were on their way
         numbers = list(dict.fromkeys(numbers))
     assert numbers == list(range(len(numbers))) and len(numbers) % 6 == 0
+
+
+@pytest.mark.parametrize("kind", ["field", "array"])
+def test_a_partner_answers_reads_while_their_owner_is_dead(start_job, tmp_path, kind):
+    """The machine is not evicted until the other pod has read all cells, for the first time.
+
+    The field is published with its boundary. The array is published late, as the pod's loop opens,
+    and so before the pod's save.
+    """
+    body = f"""
+        import os, time
+        os.chdir({str(tmp_path)!r})
+        if {kind == "field"}:
+            grid = polder.Stencil(job, "grid", (600, 700), 1)
+            heat = grid.field(np.int64)
+            grid.advance(3, lambda cells: cells.write(heat).fill(3))
+        else:
+            heat = job.array("heat", (600, 700), np.int64, access=polder.Access.OPEN_ON_DEMAND)
+            for step in job.once():
+                step.update(heat)[...] = 3
+        for step in job.once():
+            step.add(heat, np.mgrid[:600:50, :700:50].reshape(2, -1).T, 1)
+        for step in job.pod.supersteps(2):
+            (grid.own(step).write(heat) if {kind == "field"} else step.update(heat))[...] = 0
+        open(f"ready-{{job.rank}}", "w").close()
+        while not os.path.exists("gate"):
+            time.sleep(0.01)
+        if job.rank < 3:
+            cells = np.full((600, 700), 3)
+            cells[::50, ::50] += 6
+            for tile in (job.tile(heat, rank) for rank in (3, 4, 5)):
+                assert np.array_equal(job.get(heat, tile), cells[tile])
+            open(f"read-{{job.rank}}", "w").close()
+        """
+    options = f"{PROTECTED} --dead-after 600 --save-every pod=1"
+    job = start_job(options, *script(tmp_path, body), env=PYTHON_ENV)
+    wait_until(lambda: len(list(tmp_path.glob("ready-*"))) == 6, "the boundary")
+    status = job.wait_for(
+        lambda now: now["pods"]
+        and all(pod["protected"] and pod["saved"] == pod["superstep"] > 1 for pod in now["pods"])
+    )
+    victim = [each for each in status["machines"] if each["pod"] == 1][1]
+    job.signal_machine(victim, signal.SIGSTOP)
+    (tmp_path / "gate").touch()
+    wait_until(lambda: len(list(tmp_path.glob("read-*"))) == 3, "the reads")
+    assert job.status()["pods"][1]["rollbacks"] == 0
+    job.signal_machine(victim)
+    result = job.finish()
+    assert result.status == 0, result.stderr

@@ -3,7 +3,7 @@
 // Only a band of the grid lives, and it wanders, while each process changes its speed every second.
 // So the cuts keep moving. The history has this worker's box at the end of each epoch.
 // From seed 1000 on, a chain of nodes lies along the diagonal. From 2000 on, the grid wraps
-// instead.
+// instead. From 3000 on, each worker also reads, adds to and fetches cells after each advance.
 #include <atomic>
 #include <cmath>
 #include <polder/stencil.hpp>
@@ -20,12 +20,17 @@ class Ripple {
       : options_(options), history_(options.folder, job_.rank()) {}
 
   void run() {
+    // Beside such an array, no boundary publishes the field, however small it is.
+    if (options_.seed >= 3000 && options_.seed / 2 % 2 == 0)
+      job_.array<Word>("unused", polder::Layout<N>{{all(0), all(1)}},
+                       {.access = polder::Access::kOpenOnDemand});
     for (auto& epoch : job_.supersteps(options_.epochs)) {
       epoch_ = epoch.number();
       if (epoch_ % 3 == 1) {
         for (auto& step : job_.once()) grid_.keep(step);
       }
       grid_.advance(options_.steps, rules());
+      for (auto& step : job_.supersteps(options_.seed >= 3000 ? 1 : 0)) couple(step);
       for (auto& step : job_.once()) report(step);
     }
   }
@@ -88,6 +93,23 @@ class Ripple {
     return any == 0;
   }
 
+  std::vector<polder::Point<N>> points(Index purpose) const {
+    std::vector<polder::Point<N>> drawn(12);
+    Word next = (epoch_ * job_.ranks() + job_.rank()) * 3 + purpose;
+    for (polder::Point<N>& point : drawn) {
+      for (Index& index : point.at) index = static_cast<Index>((next = mix(next, 1)) % size_);
+    }
+    return drawn;
+  }
+
+  void couple(const Step& step) {
+    for (auto& inner : job_.pod().supersteps(epoch_ % 2)) inner.wait();
+    step.add(field_, points(0), step.gather(field_, points(1)));
+    step.fetch(fetched_, field_, points(2));
+    step.wait();
+    for (const Word value : step.get(fetched_)) step.set(watched_, step.get(watched_) + value);
+  }
+
   void report(const Step& step) {
     if (epoch_ % 6 == 2) grid_.revert(step);
     const Slice own = grid_.own(step);
@@ -146,7 +168,7 @@ class Ripple {
   Index epoch_ = 0;
   std::atomic<Word> seen_ = 0;
   polder::Stencil<N> grid_{job_, "grid", all(size_), reach_, plan()};
-  polder::Field<Word> field_ = grid_.template field<Word>();
+  polder::Field<Word, N> field_ = grid_.template field<Word>();
   polder::Record<Word> record_ = grid_.template record<Word>();
   polder::Constant<Word> weight_ = grid_.template constant<Word>([this](auto& box, auto& view) {
     polder::Point<N> point = box.begin;
@@ -157,6 +179,7 @@ class Ripple {
   });
   std::optional<polder::CellNetwork<Word>> chain_ = declare_chain();
   polder::State<Word> watched_ = job_.state<Word>("watched");
+  polder::List<Word> fetched_ = job_.list<Word>("fetched");
   polder::State<Word> sum_ = job_.state<Word>("sum");
 };
 

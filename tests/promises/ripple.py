@@ -1,6 +1,7 @@
 """What ripple.cpp must print, from one undivided grid."""
 
 import itertools
+import math
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +41,13 @@ def lines(workload: Workload) -> list[str]:
             value += np.uint32(weight) * padded[window]
         return (value ^ value >> np.uint32(13)) * odd
 
+    def points(epoch: int, purpose: int) -> tuple[NDArray[np.int64], ...]:
+        ranks, indices = math.prod(map(int, workload.shape.split("x"))), []
+        for rank in range(ranks):
+            drawn = (epoch * ranks + rank) * 3 + purpose
+            indices += [(drawn := mix(drawn, 1)) % size for _ in range(12 * axes)]
+        return tuple(np.reshape(indices, (-1, axes)).T)
+
     field, record, watched, printed = np.zeros_like(odd), np.zeros_like(odd), 0, []
     chain = [field[nodes]] * -(-apart // reach)  # its values in the steps of one delay
     for epoch in range(workload.epochs):
@@ -55,6 +63,9 @@ def lines(workload: Workload) -> list[str]:
             field[tuple(axis[1:] for axis in nodes)] += chain[0][:-1]
             chain = [*chain[1:], np.uint32(3) * chain[-1] + field[nodes]]
             watched += total(field) if step % 7 == 3 else 0
+        if workload.seed >= 3000:
+            np.add.at(field, points(epoch, 0), field[points(epoch, 1)])
+            watched += int(field[points(epoch, 2)].sum())
         if epoch % 6 == 2:
             field, record, chain = kept
         printed.append(str(mix(1, 1) * total(field) + 3 * total(record) + watched & MASK))

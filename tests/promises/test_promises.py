@@ -73,6 +73,7 @@ def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
         (Workload("2x6", 6, 40, 25, 30, "ripple", width=200), "boxes moved"),
         pytest.param(Workload("2x3", 1014, 40, 25, 10, "ripple", 100), "boxes moved", id="links"),
         pytest.param(Workload("2x3", 2022, 40, 25, 10, "ripple", 100), "boxes moved", id="torus"),
+        pytest.param(Workload("2x3", 3012, 40, 25, 10, "ripple", 100), "boxes moved", id="reads"),
         pytest.param(
             Workload("2x3", 7, 120, 0, 0, "flood", width=97),
             "frames read early",

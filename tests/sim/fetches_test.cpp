@@ -17,5 +17,13 @@ TEST(Schedules, KeepThePromisesWithFetchesGhostsAndPeriodicHalos) {
   EXPECT_GT(score.coverage["noted: halt"], 5);
 }
 
+TEST(Schedules, KeepThePromisesWithReadsOnDemand) {
+  const Seeds seeds{
+      .first = kFirstSeedOnDemand, .count = 200, .processes = std::thread::hardware_concurrency()};
+  Score score = try_seeds(seeds, [](std::uint64_t seed) { return run_schedule(seed); });
+  EXPECT_EQ(score.passed, seeds.count);
+  EXPECT_GT(score.coverage["noted: rollback"], 20);
+}
+
 }  // namespace
 }  // namespace polder::sim

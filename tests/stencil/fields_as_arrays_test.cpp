@@ -102,8 +102,22 @@ class RandomProgram {
       if (splits) step->arrive();
       if (splits && job_.levels() > 1)
         for (auto& inner : job_.pod().once()) inner.wait();
+      if (!splits && draw(random, 2) == 0) fetch(*step, random, next);
     }
     cells_ = next;
+  }
+
+  void fetch(const Step& step, std::mt19937 random, const std::vector<float>& next) const {
+    random.discard(job_.rank());
+    std::vector<Point<2>> points(draw(random, 5));
+    std::vector<float> expected;
+    for (Point<2>& one : points) {
+      one = point(random);
+      expected.push_back(next[one[0] * kColumns + one[1]]);
+    }
+    step.fetch(fetched_, heat_, points);
+    step.wait();
+    expect(step.get(fetched_) == expected);
   }
 
   void add_one(const Step& step) const {
@@ -128,6 +142,7 @@ class RandomProgram {
   std::mt19937 random_;
   Stencil<2> grid_{job_, "grid", {kRows, kColumns}, 1, {.exchange_every = 2}};
   Field<float, 2> heat_ = grid_.field<float>("heat");
+  List<float> fetched_ = job_.list<float>("fetched");
   std::vector<float> cells_ = std::vector<float>(kGrid.size());
 };
 
@@ -135,6 +150,16 @@ TEST(FieldsAsArrays, EqualASerialCopyFromEverySave) {
   for (unsigned seed = 0; const char* shape : {"1", "3", "2x1", "2x2", "3x2"}) {
     ++seed;
     run_and_replay(shape, [seed](Job& job) { RandomProgram(job, seed).run(); });
+  }
+}
+
+TEST(FieldsAsArrays, EqualItTooIfTheirHoldersAnswer) {
+  for (unsigned seed = 10; const char* shape : {"2x1", "2x2", "3x2"}) {
+    run_and_replay(shape, [seed = ++seed](Job& job) {
+      job.array<float>("beside which fields are withheld", {1, 1},
+                       {.access = Access::kOpenOnDemand});
+      RandomProgram(job, seed).run();
+    });
   }
 }
 
@@ -150,6 +175,33 @@ TEST(FieldsAsArrays, TakeWritesBeforeAnAdvanceOfTheSameSuperstep) {
     }
     EXPECT_EQ(job.get(cells, {8, 9, 10}), 888);
   });
+}
+
+TEST(FieldsAsArrays, CanBeReadAfterTheAdvanceOfAClosedStencil) {
+  run_and_replay("2x2", [](Job& job) {
+    Stencil<2> open(job, "open", {20, 20}, 1);
+    Stencil<2> closed(job, "closed", {20, 20}, 1, {.access = Access::kClosed});
+    const auto shown = open.field<int>();
+    const auto hidden = closed.field<int>();
+    for (auto& step : job.once()) step.add(shown, {19, 19}, 2);
+    closed.advance(
+        9, [&](const Slice<2>& slice) { slice.set(hidden, [](Index, Index) { return 1; }); });
+    EXPECT_EQ(job.get(shown, {19, 19}), 8);
+  });
+}
+
+TEST(FieldsAsArrays, AreNotPublishedIfNoCallReadsTheirKind) {
+  Hub hub("2x1");
+  const std::string message = hub.run([](Job& job) {
+    Stencil<3> grid(job, "grid", {8, 8, 8}, 1);
+    const Array<std::uint32_t, 3> cells = grid.field<std::uint32_t>();
+    for (auto& step : job.once()) step.add(cells, {0, 0, 0}, 1);
+    std::array<std::byte, 4> value{};
+    job.untyped().gather({}, cells.id, Point<3>().at, value);  // as a plug-in would
+  });
+  EXPECT_THAT(message, HasSubstr("Call polder::allow_reads"));
+  for (const auto& [round, sent] : hub.workers[0].sent)
+    EXPECT_TRUE(sent.publication.empty() && sent.withheld_bytes == 0);
 }
 
 TEST(FieldsAsArrays, RefuseEachMisuse) {

@@ -15,21 +15,17 @@ namespace {
 
 struct Killed {};
 
-constexpr std::uint64_t kTicketsOfRank = 1000;
-
-bool is_of_field(const from_worker::Read& read) {
-  return kind_of(read.lookups.at(0).space) == SpaceKind::kField;
-}
-
 class HeapPort : public Port {
  public:
   std::shared_ptr<Buffer> allocate(std::size_t size) override { return heap().allocate(size); }
 };
 
-// Everything that must be the same in a replay. A publication's segments may differ.
-auto essence(from_worker::Send send) {
+// Everything that must be the same in a replay. A publication's segments may differ, and so may
+// whether it is withheld.
+auto essence(from_worker::Send send, const from_worker::Send& other) {
   std::map<std::pair<SpaceId, std::uint64_t>, Digest> pages;
   for (const auto& [space, version] : std::exchange(send.publication, {})) {
+    if (other.withheld_bytes > 0 && may_be_withheld(space)) continue;
     std::set<std::uint64_t> used;
     for (const Segment& segment : version.chain) {
       for (const PageRef& page : pages_of(segment)) used.insert(page.number);
@@ -48,6 +44,7 @@ auto essence(from_worker::Send send) {
   }
   const Digest zeros = digest_of(std::array<std::byte, kPageBytes>{});
   std::erase_if(pages, [&](const auto& page) { return page.second == zeros; });
+  send.withheld_bytes = 0;
   const Frame frame = encode(send);
   return std::tuple(frame.header, to_bytes(frame.attachments), pages);
 }
@@ -91,6 +88,7 @@ class Hub::ReplayLine : public HeapPort {
                          .seat_starts = hub.seat_starts,
                          .first_seat_starts = hub.first_seat_starts.value_or(hub.seat_starts),
                          .footprints = past_.footprints,
+                         .keeps_observed = true,
                          .observed = past_.observed});
     for (const Level level : hub.shape.levels()) {
       const Progress& at = save.position[level];
@@ -101,7 +99,8 @@ class Hub::ReplayLine : public HeapPort {
   void send(FromWorker message) override {
     if (const auto* send = std::get_if<from_worker::Send>(&message)) {
       const std::pair key(send->level, send->position[send->level].sent);
-      if (!past_.sent.contains(key) || essence(past_.sent.at(key)) != essence(*send)) {
+      if (!past_.sent.contains(key) ||
+          essence(past_.sent.at(key), *send) != essence(*send, past_.sent.at(key))) {
         failure = "the replay differs in " + send->tally.claim.doing;
         throw Killed{};
       }
@@ -186,21 +185,19 @@ void Hub::take(Rank rank, FromWorker message) {
   } else if (const auto* read = std::get_if<from_worker::Read>(&message)) {
     ++worker.reads;
     worker.reading = *read;
-    for (std::uint64_t ticket = kTicketsOfRank * (index(rank) + 1);
-         const Lookup& lookup : read->lookups) {
-      if (is_of_field(*read)) {
-        workers[index(lookup.owner)].inbox.push_back(
-            to_worker::Demand{lookup.round, lookup.space, ticket++, lookup.spans});
-        continue;
-      }
-      if (find(lookup) != nullptr) continue;
-      workers[index(lookup.owner)].inbox.push_back(to_worker::Demand{lookup.round, lookup.space});
+    worker.first_ticket = next_ticket_;
+    for (const Lookup& lookup : read->lookups) {
+      to_worker::Demand demand{lookup.round, lookup.space, next_ticket_++, lookup.spans};
+      if (!may_be_withheld(lookup.space)) demand.ticket = 0;
+      if (find(lookup) == nullptr) workers[index(lookup.owner)].inbox.push_back(std::move(demand));
     }
     answer_readers();
   } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
-    if (reveal->ticket != 0)
-      workers[reveal->ticket / kTicketsOfRank - 1].cells[reveal->ticket % kTicketsOfRank] =
-          reveal->cells;
+    for (Worker& reader : workers) {
+      const std::uint64_t lookup = reveal->ticket - reader.first_ticket;
+      if (reader.reading && lookup < reader.reading->lookups.size())
+        reader.cells[lookup] = reveal->cells;
+    }
     worker.revealed[reveal->round].merge(reveal->versions);
     answer_readers();
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
@@ -260,7 +257,7 @@ const Version* Hub::find(const Lookup& lookup) const {
   const Worker& owner = workers[index(lookup.owner)];
   const Versions& sent = owner.sent.at({lookup.level, lookup.round}).publication;
   if (sent.contains(lookup.space)) return &sent.at(lookup.space);
-  EXPECT_EQ(lookup.level, shape.pod_level());
+  EXPECT_TRUE(lookup.level == shape.pod_level() || may_be_withheld(lookup.space));
   const auto revealed = owner.revealed.find(lookup.round);
   if (revealed == owner.revealed.end() || !revealed->second.contains(lookup.space)) return nullptr;
   return &revealed->second.at(lookup.space);
@@ -277,17 +274,18 @@ Version Hub::saved(const Lookup& lookup) const {
 }
 
 void Hub::answer_readers() {
-  const auto is_there = [&](const Lookup& lookup) { return find(lookup) != nullptr; };
   for (Worker& worker : workers) {
-    if (worker.reading && is_of_field(*worker.reading)) {
-      if (worker.cells.size() < worker.reading->lookups.size()) continue;
-      to_worker::Found found;
-      for (auto& [lookup, cells] : std::exchange(worker.cells, {})) found.add(std::move(cells));
-      worker.inbox.push_back(std::move(found));
-      worker.reading.reset();
+    if (!worker.reading) continue;
+    const std::vector<Lookup>& lookups = worker.reading->lookups;
+    for (std::size_t at = 0; at < lookups.size(); ++at) {
+      if (const Version* const version = find(lookups[at]))
+        worker.cells[at] = read_spans(*version, lookups[at].spans, heap());
     }
-    if (!worker.reading || !std::ranges::all_of(worker.reading->lookups, is_there)) continue;
-    worker.inbox.push_back(answer(*std::exchange(worker.reading, std::nullopt)));
+    if (worker.cells.size() < lookups.size()) continue;
+    to_worker::Found found;
+    for (auto& [lookup, cells] : std::exchange(worker.cells, {})) found.add(std::move(cells));
+    worker.inbox.push_back(std::move(found));
+    worker.reading.reset();
   }
 }
 

@@ -31,7 +31,8 @@ class Hub {
     std::map<std::pair<Level, Round>, to_worker::Deliver> delivered;
     std::map<Round, Versions> revealed;
     std::optional<from_worker::Read> reading;
-    std::map<std::size_t, Blob> cells;  // of fields, by the lookup of that read
+    std::uint64_t first_ticket = 0;
+    std::map<std::size_t, Blob> cells;  // by the lookup of that read
     std::vector<from_worker::Saved> saves;
     std::vector<from_worker::Observed> observed;
     std::vector<std::string> hints;
@@ -65,6 +66,7 @@ class Hub {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::string failure_;
+  std::uint64_t next_ticket_ = 1;
 };
 
 // Expects the program to succeed, and to do the same again from every save. Returns the hub.

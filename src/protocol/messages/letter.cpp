@@ -29,7 +29,7 @@ class Inspector : public cereal::OutputArchive<Inspector> {
   }
   void check(const Lookup& lookup) const { in_shape(lookup.level); }
   void check(const Item& item) const {
-    if (item.kind != Item::Kind::kImage) in_shape(item.level);
+    if (item.kind == Item::Kind::kFormerImage) in_shape(item.level);
   }
   void check(const Forewarning& warning) const { require(warning.item.kind == Item::Kind::kImage); }
   void check(const Report& report) const {

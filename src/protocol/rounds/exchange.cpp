@@ -61,6 +61,7 @@ Exchange::Exchange(Context& context, PublicationStore& publication_store, Seat s
 void Exchange::stop() {
   sent_ = delivered_ = Round{};
   parts_.clear();
+  late_at_.reset();
 }
 
 void Exchange::start(const Progress& progress, Round horizon, Log saved) {
@@ -81,6 +82,7 @@ std::optional<Round> Exchange::outstanding() const {
 
 void Exchange::take(from_worker::Send part) {
   POLDER_ASSERT(part.position[level_].sent == sent_ + 1 && sent_ == delivered_);
+  withheld_bytes_ = std::max(withheld_bytes_, part.withheld_bytes);
   parts_.push_back(std::move(part));
   std::size_t senders = 0;
   for (const from_worker::Send& taken : parts_) senders += 1 + taken.followers;
@@ -327,6 +329,9 @@ void Exchange::deliver(const LogEntry& entry) {
   }
   if (open) charge_bookkeeping(sent_, barrier_.total(sent_)->tally);
   delivered_ = sent_;
+  late_at_.reset();
+  if (const auto bytes = static_cast<std::int64_t>(std::exchange(withheld_bytes_, 0)))
+    late_at_ = context_.now + kTimeWorthAByte * bytes;
   // All of the group has sent this round, so it has passed the one before.
   if (!open || (!in_pod_ && context_.settings.protect)) return;
   if (!keeps_passed_rounds_ && delivered_ > outlasted_) release(Round{index(delivered_) - 1});
@@ -359,6 +364,12 @@ const Count* Exchange::total(Round round) {
 
 void Exchange::chase() {
   barrier_.chase();
+  if (late_at_ && context_.now >= *late_at_) {
+    late_at_.reset();
+    for (const Rank rank : ranks_)
+      context_.emit(
+          effect::TellWorker{rank, to_worker::Demand{.round = delivered_, .is_late = true}});
+  }
   if (!outstanding()) return;
   const auto missing = missing_sources();
   if (!missing || missing->empty() || !asking_.allows(context_.now, kHeartbeat)) return;

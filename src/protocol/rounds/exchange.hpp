@@ -100,6 +100,8 @@ class Exchange {
   std::map<Round, std::uint64_t> bookkeeping_;  // counted in log_bytes_, beyond the entries' own
   std::map<Round, std::set<Seat>> askers_;      // for batches that are not made yet
   std::set<Round> unmirrored_;                  // rounds whose count waits for the partner
+  std::uint64_t withheld_bytes_ = 0;            // the most of any worker, in the outstanding round
+  std::optional<Time> late_at_;  // when to have those of the delivered round published
 
   Inbox inbox_;
   std::map<Seat, std::uint32_t> attempts_;  // how often each source has been asked to send again

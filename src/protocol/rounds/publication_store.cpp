@@ -4,9 +4,19 @@
 #include <unordered_set>
 
 #include "model/codec.hpp"
+#include "model/spaces.hpp"
 
 namespace polder {
 namespace {
+
+// Each worker's late publication is an item of its own, at a level that no shape has.
+constexpr Level kLate = kDetached;
+constexpr int kWorkerBits = 20;
+
+Item late_item(Seat seat, Round round, Rank owner = {}) {
+  return Item::publication(seat, kLate,
+                           Round{index(round) << kWorkerBits | index(owner) % (1U << kWorkerBits)});
+}
 
 void for_each_piece(auto& publication, auto visit) {
   for (auto& [rank, versions] : publication) {
@@ -30,8 +40,9 @@ std::uint64_t PublicationStore::publish(Seat seat, Level level, Round round,
   const Item item = Item::publication(seat, level, round);
   const bool in_pod = level == context_.settings.shape.pod_level();
   Entry& entry = entries_[item];
-  // A replay publishes the same again, and what is logged may have been spilled.
-  if (in_pod || entry.publication.empty()) entry.publication = std::move(publication);
+  // What is logged may have been spilled. A replay has the same, or what was at first withheld.
+  if (in_pod) entry.publication.clear();
+  for (auto& [rank, versions] : publication) entry.publication[rank].merge(versions);
   if (in_pod) return 0;
 
   offer_if_due(item, entry);
@@ -108,7 +119,7 @@ void PublicationStore::note_new_view() {
   for (auto at = entries_.begin(); at != entries_.end(); ++at) {
     const auto second = std::ranges::next(at, 2, entries_.end());
     at->second.is_to_hand_on = second == entries_.end() || second->first.seat != at->first.seat ||
-                               second->first.level != at->first.level;
+                               second->first.level != at->first.level || at->first.level == kLate;
     at->second.offering.release();
   }
   checking_.release();
@@ -122,9 +133,9 @@ bool PublicationStore::has_handed_on() const {
 
 void PublicationStore::mirror(const Item& item, const Frame& frame, MachineId sender) {
   // A replay may have been quicker than the copy, and what is logged may have been spilled.
-  if (entries_.try_emplace(item, Entry{decode<Publication>(frame)}).second) {
+  if (entries_.try_emplace(item, Entry{decode<Publication>(frame)}).second && item.level != kLate)
     arrivals_.insert(item);
-  }
+  if (item.level == kLate) drop_late_before(item.seat, Round{item.number >> kWorkerBits});
   note_mirrored(item, sender);
 }
 
@@ -145,6 +156,12 @@ bool PublicationStore::has_later_than(Seat seat, Level level, Round round) const
 
 void PublicationStore::add(Rank owner, from_worker::Reveal reveal) {
   if (reveal.versions.empty()) return;
+  if (reveal.is_late) {
+    const Item late = late_item(context_.seating.seat_of(owner), reveal.round, owner);
+    drop_late_before(late.seat, reveal.round);
+    entries_[late].publication[owner].merge(reveal.versions);
+    return offer_if_due(late, entries_[late]);
+  }
   const Item item = Item::publication(context_.seating.seat_of(owner),
                                       context_.settings.shape.pod_level(), reveal.round);
   entries_[item].publication[owner].merge(reveal.versions);
@@ -152,7 +169,18 @@ void PublicationStore::add(Rank owner, from_worker::Reveal reveal) {
 
 const Version* PublicationStore::find(const Lookup& lookup) const {
   const Seat seat = context_.seating.seat_of(lookup.owner);
-  const auto entry = entries_.find(Item::publication(seat, lookup.level, lookup.round));
+  const Version* const found = find_in(Item::publication(seat, lookup.level, lookup.round), lookup);
+  if (found != nullptr || !may_be_withheld(lookup.space)) return found;
+  return find_in(late_item(seat, lookup.round, lookup.owner), lookup);
+}
+
+void PublicationStore::drop_late_before(Seat seat, Round round) {
+  entries_.erase(entries_.lower_bound(late_item(seat, {})),
+                 entries_.lower_bound(late_item(seat, round)));
+}
+
+const Version* PublicationStore::find_in(const Item& item, const Lookup& lookup) const {
+  const auto entry = entries_.find(item);
   if (entry == entries_.end()) return nullptr;
   const auto versions = entry->second.publication.find(lookup.owner);
   if (versions == entry->second.publication.end()) return nullptr;
@@ -161,6 +189,7 @@ const Version* PublicationStore::find(const Lookup& lookup) const {
 }
 
 void PublicationStore::trim(Seat seat, Level level, Round floor) {
+  if (level == kJobLevel) drop_late_before(seat, floor);
   const Item first = Item::publication(seat, level, Round{});
   const Item kept = Item::publication(seat, level, floor);
   entries_.erase(entries_.lower_bound(first), entries_.lower_bound(kept));

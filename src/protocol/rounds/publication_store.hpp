@@ -20,7 +20,8 @@ class PublicationStore {
   void note_line(Seat seat, const Blob& pieces);
   std::uint64_t bytes_shared_with_lines(Seat seat) const;  // which may outlast those
 
-  // Adds to what the owner has published in a round of its pod, and replaces nothing.
+  // Adds to what the owner has published in a round of its pod, or late in one of the job. A late
+  // publication is mirrored, but nobody waits for that, and it is in no log or save.
   void add(Rank owner, from_worker::Reveal reveal);
   const Version* find(const Lookup& lookup) const;  // or null
 
@@ -66,6 +67,8 @@ class PublicationStore {
     std::uint64_t line_bytes = 0;
   };
 
+  const Version* find_in(const Item& item, const Lookup& lookup) const;
+  void drop_late_before(Seat seat, Round round);
   std::uint64_t fresh_bytes(const Item& item, const Line& line) const;
   std::vector<Member> missing_mirrors(const Item& item, const Entry& entry) const;
   void offer_if_due(const Item& item, Entry& entry);

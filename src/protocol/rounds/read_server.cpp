@@ -10,8 +10,6 @@ namespace {
 // Its asker is then told that there is no answer yet. A query that still matters comes again.
 constexpr Duration kDemandLapses = 1s;
 
-bool is_of_field(const Lookup& lookup) { return kind_of(lookup.space) == SpaceKind::kField; }
-
 }  // namespace
 
 void ReadServer::receive(const Contact& asker, Query query) {
@@ -33,6 +31,7 @@ std::optional<Window> ReadServer::window_of(const Lookup& lookup) const {
 }
 
 bool ReadServer::awaits_owner(const Lookup& lookup) const {
+  if (may_be_withheld(lookup.space)) return publication_store_.find(lookup) == nullptr;
   if (lookup.level != context_.settings.shape.pod_level() || publication_store_.find(lookup)) {
     return false;
   }
@@ -42,16 +41,17 @@ bool ReadServer::awaits_owner(const Lookup& lookup) const {
 
 bool ReadServer::awaits_owners(const Waiting& one) const {
   const std::vector<Lookup>& lookups = one.query.lookups;
-  return std::ranges::count_if(lookups, is_of_field) > std::ssize(one.cells) ||
-         std::ranges::any_of(lookups, [&](const Lookup& lookup) {
-           return !is_of_field(lookup) && awaits_owner(lookup);
-         });
+  for (std::size_t at = 0; at < lookups.size(); ++at) {
+    if (!one.cells.contains(at) && awaits_owner(lookups[at])) return true;
+  }
+  return false;
 }
 
 bool ReadServer::demand(const Query& query, std::uint64_t first_ticket) {
   bool waits = false;
   for (const Lookup& lookup : query.lookups) {
-    if (const std::uint64_t ticket = first_ticket++; is_of_field(lookup)) {
+    if (const std::uint64_t ticket = first_ticket++; may_be_withheld(lookup.space)) {
+      if (!awaits_owner(lookup)) continue;
       if (!is_running_(lookup.owner)) return false;
       context_.emit(effect::TellWorker{
           lookup.owner, to_worker::Demand{lookup.round, lookup.space, ticket, lookup.spans}});
@@ -102,6 +102,7 @@ bool ReadServer::look_up(const Lookup& lookup, Answers& answers) const {
     }
     return true;
   }
+  if (may_be_withheld(lookup.space)) return false;
   const std::optional<Window> window = window_of(lookup);
   // A window moves at most once in a round.
   for (int tries = 0; tries < 2 && window && window->shows(lookup.round); ++tries) {
@@ -120,7 +121,7 @@ Answer ReadServer::answer(const Waiting& one) const {
   for (std::size_t lookup = 0; lookup < query.lookups.size(); ++lookup) {
     if (one.cells.contains(lookup)) {
       answers.add(one.cells.at(lookup));
-    } else if (is_of_field(query.lookups[lookup]) || !look_up(query.lookups[lookup], answers)) {
+    } else if (!look_up(query.lookups[lookup], answers)) {
       return {query.ticket, std::nullopt};
     }
   }

@@ -1,7 +1,7 @@
 // Answers other workers' reads from the publication store, or from windows. An answer is copied
 // while the machine is silent, so each turn makes only so many, and the rest wait. So does a read
-// within the pod, until its owners have revealed or shown what it asks for. A read of a stencil's
-// field waits until each holder has sent the very cells.
+// within the pod, until its owners have revealed or shown what it asks for. A read of what a round
+// has withheld waits until each owner has sent the very cells.
 #pragma once
 
 #include <deque>

@@ -307,7 +307,7 @@ core::MailboxId Catalog::add_mailbox(std::string_view name, core::Element elemen
 
 bool Catalog::mailbox_open_at(core::MailboxId id, Level level) const {
   const Access access = find_declared(mailbox_access_, id);
-  return access == Access::kOpen || (access == Access::kOpenInPod && level == shape_.pod_level());
+  return access == Access::kOpenInPod ? level == shape_.pod_level() : access != Access::kClosed;
 }
 
 void Catalog::add_input(const std::string& path) {

@@ -25,9 +25,11 @@ void Publisher::reveal_if(const auto& is_wanted) {
   for (auto& [id, interest] : arrays_) {
     if (interest.offered == nullptr || interest.window || !is_wanted(id, interest)) continue;
     Tile& tile = catalog_[id].tile();
-    message.versions[space_id(SpaceKind::kArray, index(id))] =
+    const SpaceId space = catalog_[id].published_space(agent_.shape().pod_level());
+    message.versions[space] =
         tile.publish_earlier(std::exchange(interest.offered, nullptr), agent_.allocator());
     interest.wants_window =
+        !may_be_withheld(space) &&
         tile.format().bytes <= std::max(2 * tile.history().used_bytes(), kSmallTileBytes);
   }
   if (!message.versions.empty()) agent_.send(std::move(message));
@@ -45,6 +47,7 @@ void Publisher::offer(Round round) {
   }
   show_windows(round);
   reveal_if([&](auto, const Interest& interest) { return interest.demanded == round; });
+  answer_waiting();
 }
 
 void Publisher::leave_to_agent(Round round) { show_windows(round); }
@@ -97,8 +100,26 @@ void Publisher::prepare_relayout(std::span<const Relayout> changes) {
   }
 }
 
+// What is not offered has been revealed whole, or is past.
+void Publisher::answer_waiting() {
+  std::erase_if(waiting_, [&](const to_worker::Demand& demand) {
+    if (demand.round != offered_) return demand.round < offered_;
+    const auto id = static_cast<core::ArrayId>(number_of(demand.space));
+    if (const std::byte* const cells = arrays_[id].offered) {
+      const Bytes tile(cells, catalog_[id].tile().format().bytes);
+      agent_.send(from_worker::Reveal{.ticket = demand.ticket,
+                                      .cells = read_spans(tile, demand.spans, agent_.allocator())});
+    }
+    return true;
+  });
+}
+
 // The reader may have passed a round that this worker has yet to offer.
 void Publisher::note(const to_worker::Demand& demand) {
+  if (demand.ticket != 0) {
+    waiting_.push_back(demand);
+    return answer_waiting();
+  }
   const auto id = static_cast<core::ArrayId>(number_of(demand.space));
   Interest& interest = arrays_[id];
   if (demand.round > interest.demanded) {

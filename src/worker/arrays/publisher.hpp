@@ -3,6 +3,7 @@
 // A tile keeps those values anyway until the next boundary has passed, unless it is changed in
 // place. So it is copied only once somebody asks. If it then proves to be dense, it moves into a
 // window, and is read where it is. See journal/publishing-on-demand.md and journal/windows.md.
+// Of an array that is open on demand, it gives only the cells that are asked for.
 #pragma once
 
 #include "model/window.hpp"
@@ -37,6 +38,7 @@ class Publisher {
   };
 
   void note(const to_worker::Demand& demand);
+  void answer_waiting();
   void reveal_if(const auto& is_wanted);
   void open_window(core::ArrayId array, Interest& interest);
   void show_windows(Round round);
@@ -44,6 +46,7 @@ class Publisher {
   AgentConnection& agent_;
   Catalog& catalog_;
   Round offered_{};
+  std::vector<to_worker::Demand> waiting_;  // for cells, of a round that is yet to be offered
   std::map<core::ArrayId, Interest> arrays_;
 };
 

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "model/spaces.hpp"
+
 namespace polder::worker {
 namespace {
 
@@ -101,7 +103,17 @@ void SharedArray::discard() {
 
 bool SharedArray::open_at(Level level) const {
   if (level == shape_.pod_level()) return access_ != Access::kClosed;
-  return access_ == Access::kOpen && !per_pod_;
+  return (access_ == Access::kOpen || access_ == Access::kOpenOnDemand) && !per_pod_;
+}
+
+bool SharedArray::is_on_demand_at(Level level) const {
+  return access_ == Access::kOpenOnDemand && !per_pod_ && shape_.depth() > 1 &&
+         shape_.sizes.front() > 1 && (level == kJobLevel || level == shape_.pod_level());
+}
+
+SpaceId SharedArray::published_space(Level level) const {
+  return is_on_demand_at(level) ? space_id(SpaceKind::kOnDemand, index(id_), level)
+                                : space_id(SpaceKind::kArray, index(id_));
 }
 
 bool SharedArray::has_halo_at(Level level) const {

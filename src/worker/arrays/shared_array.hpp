@@ -5,6 +5,7 @@
 
 #include "model/distribution.hpp"
 #include "model/shape.hpp"
+#include "polder/read_kinds.hpp"
 #include "worker/arrays/layouts.hpp"
 #include "worker/arrays/tile.hpp"
 
@@ -33,6 +34,9 @@ class SharedArray {
   void discard();
 
   bool open_at(Level level) const;
+  bool is_on_demand_at(Level level) const;
+  SpaceId published_space(Level level) const;
+  core::ReadKinds read_kind() const { return core::read_kind(element_.type, dimensions_); }
   bool has_halo_at(Level level) const;
   bool may_show_own_cells() const { return has_ghosts_ || periodic_ != Point3{}; }  // in a halo
   std::vector<Point3> wraps() const;  // from a cell to each place where a halo may show it

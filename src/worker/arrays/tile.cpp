@@ -28,7 +28,9 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
   }
   in_place_ = in_place;
   release_back();
-  if (in_place && remembers_) log_update(boxes);
+  if (in_place) {
+    for (Past* const past : {&seen_, &pinned_}) log_update(*past, boxes);
+  }
   if (in_place && !has_writable_view() && stale_.size() > kMaxStaleBoxes) refresh_back();
 
   Index cells = 0;
@@ -49,26 +51,38 @@ void Tile::commit() {
   if (!in_place_) {
     std::swap(front_, *back_);
     std::swap(stale_, written_);
-    undoes_back_ = remembers_;
+    for (Past* const past : {&seen_, &pinned_}) past->undoes_back = past->is_remembered;
   } else if (back_) {
     std::ranges::copy(difference(written_, stale_), std::back_inserter(stale_));
   }
   written_.clear();
 }
 
-std::size_t Tile::remember() {
-  release_back();
-  remembers_ = true;
-  has_logged_all_ = false;
-  logged_.clear();
-  return moment_ = undo_.size();
-}
+std::size_t Tile::remember() { return remember_in(seen_); }
 
 Chain Tile::recollect(std::size_t moment, Allocator& allocator) const {
+  return recollect(seen_, moment, allocator);
+}
+
+void Tile::read_pinned(std::uint64_t offset, std::span<std::byte> out) const {
+  POLDER_ASSERT(pinned_.is_remembered && offset + out.size() <= format_.bytes);
+  copy_bytes({undo_base(pinned_) + offset, out.size()}, out.data());
+  pinned_.undo.undo_within(offset, out);
+}
+
+std::size_t Tile::remember_in(Past& past) {
+  release_back(past);
+  past.is_remembered = true;
+  past.has_logged_all = false;
+  past.logged.clear();
+  return past.moment = past.undo.size();
+}
+
+Chain Tile::recollect(const Past& past, std::size_t moment, Allocator& allocator) const {
   const SparseMemory earlier(format_.bytes);
   PageSet undone;
-  undo_.undo(moment, [&](std::uint64_t page) {
-    const Bytes now(undo_base() + page * kPageBytes, kPageBytes);
+  past.undo.undo(moment, [&](std::uint64_t page) {
+    const Bytes now(undo_base(past) + page * kPageBytes, kPageBytes);
     std::byte* const copy = earlier.data() + page * kPageBytes;
     if (!undone.contains(page) && !is_all_zero(now)) copy_bytes(now, copy);
     undone.add_bytes(page * kPageBytes, 1);
@@ -78,7 +92,7 @@ Chain Tile::recollect(std::size_t moment, Allocator& allocator) const {
   std::ranges::set_union(history_.touched_pages(), undone.sorted(), std::back_inserter(numbers));
   std::vector<PageRef> pages;
   for (const std::uint64_t page : numbers) {
-    const std::byte* buffer = undone.contains(page) ? earlier.data() : undo_base();
+    const std::byte* buffer = undone.contains(page) ? earlier.data() : undo_base(past);
     pages.push_back({page, buffer + page * kPageBytes});
   }
   Chain chain = history_.chain();
@@ -86,40 +100,50 @@ Chain Tile::recollect(std::size_t moment, Allocator& allocator) const {
   return chain;
 }
 
-void Tile::forget() {
-  remembers_ = undoes_back_ = false;
-  undo_.clear();
+void Tile::forget() { seen_.forget(); }
+
+void Tile::Past::forget() {
+  is_remembered = undoes_back = false;
+  undo.clear();
 }
 
 void Tile::log_write(const Write& write) {
   if (!writing_back()) log_span(write.offset, write.values.size());
 }
 
-void Tile::log_span(std::uint64_t offset, std::uint64_t size) {
-  if (!logs()) return;
-  has_logged_all_ = (undo_.size() - moment_) * kBytesWorthAnEntry > format_.bytes;
-  undo_.add(history_.chain(), undo_base(), has_logged_all_ ? 0 : offset,
-            has_logged_all_ ? format_.bytes : size);
+void Tile::log_span(Past& past, std::uint64_t offset, std::uint64_t size) {
+  if (!past.logs()) return;
+  past.has_logged_all = (past.undo.size() - past.moment) * kBytesWorthAnEntry > format_.bytes;
+  past.undo.add(history_.chain(), undo_base(past), past.has_logged_all ? 0 : offset,
+                past.has_logged_all ? format_.bytes : size);
 }
 
-void Tile::log_box(const Box3& box) {
-  format_.for_each_span(box, [&](auto offset, auto size) { log_span(offset, size); });
+void Tile::log_box(Past& past, const Box3& box) {
+  format_.for_each_span(box, [&](auto offset, auto size) { log_span(past, offset, size); });
 }
 
 // A program may take the same view again and again.
-void Tile::log_update(std::span<const Box3> boxes) {
+void Tile::log_update(Past& past, std::span<const Box3> boxes) {
   for (const Box3& box : boxes) {
     const auto covers = [&](const Box3& other) { return other.covers(box); };
-    if (box.empty() || std::ranges::any_of(logged_, covers)) continue;
-    if (logged_.size() < kMaxStaleBoxes) logged_.push_back(box);
-    log_box(box);
+    if (!past.logs() || box.empty() || std::ranges::any_of(past.logged, covers)) continue;
+    if (past.logged.size() < kMaxStaleBoxes) past.logged.push_back(box);
+    log_box(past, box);
   }
 }
 
+void Tile::release_back(Past& past) {
+  if (!past.undoes_back) return;
+  for (const Box3& box : stale_) log_box(past, box);
+  past.undoes_back = false;
+}
+
 void Tile::release_back() {
-  if (!undoes_back_) return;
-  for (const Box3& box : stale_) log_box(box);
-  undoes_back_ = false;
+  for (Past* const past : {&seen_, &pinned_}) release_back(*past);
+}
+
+void Tile::log_span(std::uint64_t offset, std::uint64_t size) {
+  for (Past* const past : {&seen_, &pinned_}) log_span(*past, offset, size);
 }
 
 // A stray write is in one buffer only, which shows until a view names that cell.

@@ -31,6 +31,13 @@ class Tile {
   Chain recollect(std::size_t moment, Allocator& allocator) const;
   void forget();
 
+  // The same for one more moment, which is independent of those.
+  void pin() { remember_in(pinned_); }
+  void unpin() { pinned_.forget(); }
+  std::size_t changes_since_pin() const { return pinned_.undo.size(); }
+  void read_pinned(std::uint64_t offset, std::span<std::byte> out) const;
+  Chain recollect_pinned(Allocator& allocator) const { return recollect(pinned_, 0, allocator); }
+
   // A cell that a view has changed outside its boxes, if a save taken now would not restore the
   // tile as it is. It reads all touched pages that no view has named since the last snapshot.
   std::optional<Point3> find_stray_write();
@@ -75,6 +82,19 @@ class Tile {
   void clear();  // to zeros, which take no memory
 
  private:
+  // A swap leaves the old front behind, so it costs no copy until that buffer is needed again.
+  struct Past {
+    UndoLog undo;
+    bool is_remembered = false;
+    bool undoes_back = false;
+    std::size_t moment = 0;       // the last
+    bool has_logged_all = false;  // since then
+    std::vector<Box3> logged;     // some of the updated boxes, since the last moment
+
+    bool logs() const { return is_remembered && !has_logged_all; }
+    void forget();
+  };
+
   bool writing_back() const { return has_writable_view() && !in_place_; }
   std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
   void look_for_stray_write(std::span<const Box3> boxes);
@@ -82,12 +102,18 @@ class Tile {
   void refresh_back();  // but for what open views may change
   bool changes_nothing(Operation operation, const Write& write) const;
   void combine(Operation operation, const Write& write) const;
-  const std::byte* undo_base() const { return undoes_back_ ? back_->data() : front(); }
-  bool logs() const { return remembers_ && !has_logged_all_; }
+  std::size_t remember_in(Past& past);
+  Chain recollect(const Past& past, std::size_t moment, Allocator& allocator) const;
+  const std::byte* undo_base(const Past& past) const {
+    return past.undoes_back ? back_->data() : front();
+  }
+  bool logs() const { return seen_.logs() || pinned_.logs(); }
+  void log_span(Past& past, std::uint64_t offset, std::uint64_t size);
   void log_span(std::uint64_t offset, std::uint64_t size);
   void log_write(const Write& write);
-  void log_box(const Box3& box);
-  void log_update(std::span<const Box3> boxes);
+  void log_box(Past& past, const Box3& box);
+  void log_update(Past& past, std::span<const Box3> boxes);
+  void release_back(Past& past);
   void release_back();
 
   TileFormat format_;
@@ -103,13 +129,8 @@ class Tile {
   std::optional<Point3> stray_;    // that a later view would have hidden
   TileHistory history_;            // of the front
 
-  // A swap leaves the old front behind, so it costs no copy until that buffer is needed again.
-  UndoLog undo_;
-  bool remembers_ = false;
-  bool undoes_back_ = false;
-  std::size_t moment_ = 0;       // the last
-  bool has_logged_all_ = false;  // since then
-  std::vector<Box3> logged_;     // some of the updated boxes, since the last moment
+  Past seen_;
+  Past pinned_;
 };
 
 }  // namespace polder::worker

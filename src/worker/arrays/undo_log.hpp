@@ -39,6 +39,15 @@ class UndoLog {
     }
   }
 
+  // Takes back all entries, in a copy of the bytes from `start` on.
+  void undo_within(std::uint64_t start, std::span<std::byte> copy) const {
+    for (const auto& [offset, old] : std::views::reverse(entries_)) {
+      const std::uint64_t first = std::max(start, offset);
+      const std::uint64_t end = std::min(start + copy.size(), offset + old.size());
+      if (first < end) copy_bytes(old.subspan(first - offset, end - first), &copy[first - start]);
+    }
+  }
+
   void clear() {
     entries_.clear();
     snapshot_.clear();

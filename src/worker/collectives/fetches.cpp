@@ -10,6 +10,17 @@ WriteHeader header_for(RecordKind kind, core::StateId list, std::size_t cells) {
   return {.offset = cells, .target = static_cast<std::uint16_t>(list), .kind = kind};
 }
 
+// As SharedArray::locate.
+void locate(const Field& field, std::span<const Index> indices, const auto& visit) {
+  const std::size_t size = field.element.size;
+  for (std::size_t number = 0;
+       const Point3& point : field.checked(indices, indices.size() / field.dimensions * size)) {
+    const BoxOwners::Owner* const owner = field.grid->owners.find(point);
+    POLDER_ASSERT(owner != nullptr);
+    visit(number++, static_cast<Rank>(owner->rank), ordinal_in(owner->box, point) * size);
+  }
+}
+
 }  // namespace
 
 void require_in_group(SharedArray& array, std::span<const Index> points, Level level) {
@@ -30,21 +41,24 @@ void read_into_list(BlobReader& reader, std::span<const std::uint64_t> offsets,
   for (const std::uint64_t offset : offsets) reader.read(room.subspan(offset, list.element().size));
 }
 
-void Fetches::ask(const Requests& requests, Records& records) {
+void Fetches::ask(const Requests& requests, Source source, Records& records) {
   for (const auto& [list, request] : requests) {
-    if (request.terms.form != Request::Form::kFetch) continue;
-    SharedArray& array = catalog_[request.terms.array];
-    const std::size_t size = array.element().size;
+    const core::ArrayId id = request.terms.array;
+    if (request.terms.form != Request::Form::kFetch || is_field(id) != (source == Source::kFields))
+      continue;
+    const std::size_t size = catalog_[list].element().size;
     std::vector<Index> points(request.given.size() / sizeof(Index));
     copy_bytes(bytes_in(request.given), std::as_writable_bytes(std::span(points)).data());
-    catalog_[list].edit().resize(points.size() / array.dimensions() * size);
 
-    Fetch& fetch = fetches_[list] = {array.id()};
+    Fetch& fetch = fetches_[list] = {id};
     std::map<Rank, CellLists::Offsets> questions;
-    array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
-      fetch.cells.wanted[owner].push_back(number * size);
+    std::size_t count = 0;
+    const auto add = [&](std::size_t, Rank owner, std::uint64_t offset) {
+      fetch.cells.wanted[owner].push_back(count++ * size);
       questions[owner].push_back(offset);
-    });
+    };
+    is_field(id) ? locate(fields_.accessible(id), points, add) : catalog_[id].locate(points, add);
+    catalog_[list].edit().resize(count * size);
     for (const auto& [owner, offsets] : questions) {
       records[owner].append(header_for(RecordKind::kQuestion, list, offsets.size()),
                             std::as_bytes(std::span(offsets)), allocator_);
@@ -61,12 +75,18 @@ void Fetches::take_question(Rank reader, const WriteHeader& header, BlobReader& 
 Fetches::Records Fetches::answer() {
   Records records;
   for (const auto& [list, fetch] : fetches_) {
-    const std::byte* const cells = catalog_[fetch.array].tile().front();
-    const std::size_t size = catalog_[fetch.array].element().size;
+    if (fetch.cells.shown.empty()) continue;
+    const std::size_t size = catalog_[list].element().size;
+    const Field* const field = is_field(fetch.array) ? &fields_[fetch.array] : nullptr;
+    const auto box = field ? field->grid->holder->held_cells(field->number) : core::RawView();
+    const std::byte* const tile = field ? nullptr : catalog_[fetch.array].tile().front();
     for (const auto& [reader, offsets] : fetch.cells.shown) {
       OutgoingBytes& out = records[reader];
       out.append(header_for(RecordKind::kAnswer, list, offsets.size()), {}, allocator_);
-      for (const std::uint64_t offset : offsets) out.append({cells + offset, size}, allocator_);
+      for (const std::uint64_t offset : offsets) {
+        const auto add = [&](Bytes cell) { out.append(cell, allocator_); };
+        field ? for_each_run(box, size, {offset, size}, add) : add({tile + offset, size});
+      }
     }
   }
   return records;

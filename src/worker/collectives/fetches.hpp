@@ -3,6 +3,7 @@
 #pragma once
 
 #include "worker/collectives/requests.hpp"
+#include "worker/fields/fields.hpp"
 #include "worker/rounds/outbox.hpp"
 
 namespace polder::worker {
@@ -18,9 +19,12 @@ class Fetches {
  public:
   using Records = std::map<Rank, OutgoingBytes>;
 
-  Fetches(Catalog& catalog, Allocator& allocator) : catalog_(catalog), allocator_(allocator) {}
+  Fetches(Catalog& catalog, Fields& fields, Allocator& allocator)
+      : catalog_(catalog), fields_(fields), allocator_(allocator) {}
 
-  void ask(const Requests& requests, Records& records);
+  // The questions to fields go a round later, when their holders are known.
+  enum class Source : bool { kArrays, kFields };
+  void ask(const Requests& requests, Source source, Records& records);
   void take_question(Rank reader, const WriteHeader& header, BlobReader& parcel);
   Records answer();  // once the boundary's writes have landed
   void take_answer(Rank owner, const WriteHeader& header, BlobReader& parcel);
@@ -33,6 +37,7 @@ class Fetches {
   };
 
   Catalog& catalog_;
+  Fields& fields_;
   Allocator& allocator_;
   std::map<core::StateId, Fetch> fetches_;
 };

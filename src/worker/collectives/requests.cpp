@@ -4,6 +4,7 @@
 
 #include "model/reductions.hpp"
 #include "worker/arrays/catalog.hpp"
+#include "worker/fields/fields.hpp"
 
 namespace polder::worker {
 namespace {
@@ -13,7 +14,7 @@ using Form = Request::Form;
 constexpr std::size_t kColumnsInRound = 16384;
 
 std::size_t rounds_for(const Request::Terms& terms) {
-  if (terms.form == Form::kFetch) return 2;
+  if (terms.form == Form::kFetch) return is_field(terms.array) ? 1 : 2;
   return std::max<std::size_t>((terms.width + kColumnsInRound - 1) / kColumnsInRound, 1);
 }
 
@@ -43,6 +44,7 @@ std::string describe(const Request& request, Catalog& catalog) {
   constexpr std::array kKinds{"sum", "min", "max"};
   constexpr std::array kTypes{"bytes", "int32", "int64", "uint32", "uint64", "float", "double"};
   const auto& [form, kind, type, width, array] = request.terms;
+  if (is_field(array)) return fmt::format("fetch from field {}", number_of_field(array));
   if (form == Form::kFetch) return fmt::format("fetch from '{}'", catalog[array].name());
   const char* const name = kKinds.at(index(kind));
   if (form == Form::kEach) return fmt::format("{}_each of {} elements", name, width);
@@ -53,6 +55,11 @@ std::string describe(const Request& request, Catalog& catalog) {
 bool has_fetch(const Requests& requests) {
   return std::ranges::any_of(
       requests, [](const auto& entry) { return entry.second.terms.form == Form::kFetch; });
+}
+
+bool has_fetch_from_field(const Requests& requests) {
+  return std::ranges::any_of(requests,
+                             [](const auto& entry) { return is_field(entry.second.terms.array); });
 }
 
 std::size_t rounds_for(const Requests& requests) {

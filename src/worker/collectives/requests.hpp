@@ -32,6 +32,7 @@ using Requests = std::map<core::StateId, Request>;  // by the state that gets th
 
 std::string describe(const Request& request, Catalog& catalog);  // for a claim
 bool has_fetch(const Requests& requests);
+bool has_fetch_from_field(const Requests& requests);
 
 // A long row is reduced in instalments, one to a round, so that no agent's loop is held up by it.
 // The boundary's own round is number 0.

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "model/codec.hpp"
+#include "model/spaces.hpp"
 #include "os/ipc/shared_memory.hpp"
 
 namespace polder::worker {
@@ -48,7 +49,9 @@ void AgentConnection::receive_one() {
     awaits_causes_ = false;
   } else if (auto* demand = std::get_if<to_worker::Demand>(&message)) {
     ++orders_received_;
-    demand->ticket == 0 ? on_demand(*demand) : on_field_demand(std::move(*demand));
+    const SpaceId of_job = space_id(kind_of(demand->space), number_of(demand->space), kJobLevel);
+    const bool is_of_pod = !demand->is_late && (demand->ticket == 0 || demand->space != of_job);
+    is_of_pod ? on_demand(*demand) : on_demand_of_job(std::move(*demand));
   } else if (const auto* room = std::get_if<to_worker::RoomToSave>(&message)) {
     on_disks_ = room->on_disks;
     room_to_save_ = true;

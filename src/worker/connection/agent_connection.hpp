@@ -37,7 +37,7 @@ class AgentConnection {
 
   // Called during any call that waits for the agent.
   std::function<void(const to_worker::Demand&)> on_demand;
-  std::function<void(to_worker::Demand)> on_field_demand;
+  std::function<void(to_worker::Demand)> on_demand_of_job;
 
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);

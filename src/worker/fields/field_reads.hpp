@@ -1,5 +1,4 @@
-// Reads of fields. The holder answers from its own memory, whenever it waits for its agent, and
-// keeps no copy for a replay. So the reader treats what it gets as an observed value.
+// Reads of fields, from this worker's own box or from what the others have published.
 #pragma once
 
 #include "worker/arrays/remote_read.hpp"
@@ -7,22 +6,26 @@
 
 namespace polder::worker {
 
-class FieldReads {
+// One read, of cells that Field has checked, as of the job's round. Throws UsageError.
+class FieldRead {
  public:
-  FieldReads(AgentConnection& agent, Fields& fields);
+  FieldRead(AgentConnection& agent, Fields& fields, core::ArrayId id, Round round,
+            std::span<std::byte> out);
 
-  // Of cells that Field has checked.
-  std::vector<std::byte> gather(core::ArrayId id, std::span<const Point3> points);
-  std::vector<std::byte> read_box(core::ArrayId id, const Box3& box);
-
-  void answer_waiting();  // call it after each boundary
+  void gather(std::span<const Point3> points);
+  void read_box(const Box3& box);
 
  private:
-  class Read;
+  // So many cells of one row, for the result from `place` on.
+  void add(const BoxOwners::Owner& owner, const Point3& first, Index cells, Index place);
 
   AgentConnection& agent_;
-  Fields& fields_;
-  std::vector<to_worker::Demand> waiting_;  // of readers that were through a boundary sooner
+  Field& field_;
+  Lookup lookup_;
+  std::span<std::byte> values_;
+  std::optional<core::RawView> own_;
+  RemoteRead remote_;
+  std::map<Rank, RemoteRead::Part*> parts_;
 };
 
 }  // namespace polder::worker

@@ -83,7 +83,8 @@ std::map<Rank, OutgoingBytes> FieldWrites::take_records(Allocator& allocator) {
 }
 
 void FieldWrites::land(const WriteHeader& header, BlobReader& parcel) {
-  const Field& field = fields_[id_of_field(header.target)];
+  Field& field = fields_[id_of_field(header.target)];
+  field.copy.note_change({header.offset, header.size});
   const auto [cells, is_new] = cells_.try_emplace(header.target);
   if (is_new) cells->second = field.grid->holder->held_cells(field.number);
   const std::size_t unit = header.operation == Operation::kPut ? 1 : field.element.size;

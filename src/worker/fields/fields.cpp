@@ -13,11 +13,11 @@ namespace {
 using Owner = BoxOwners::Owner;
 
 struct Saved {
-  Round boundary{};
+  bool is_between_fences = false;
   bool are_shut = false;
   std::vector<std::pair<bool, std::string>>
       grids;  // whether it has passed a boundary, and its owners
-  POLDER_FIELDS(boundary, are_shut, grids)
+  POLDER_FIELDS(is_between_fences, are_shut, grids)
 };
 
 // Of the gather that announces a grid's boxes. No state has it.
@@ -27,6 +27,11 @@ std::vector<Owner> owners_in(std::string_view bytes) {
   std::vector<Owner> owners(bytes.size() / sizeof(Owner));
   copy_bytes(bytes_in(bytes), std::as_writable_bytes(std::span(owners)).data());
   return owners;
+}
+
+bool is_read(const Field& field, core::ReadKinds kinds) {
+  return field.grid != nullptr && field.grid->holder != nullptr &&
+         (kinds & core::read_kind(field.element.type, field.dimensions)) != 0;
 }
 
 [[noreturn]] void refuse_range(const Field& field, const std::string& cells) {
@@ -118,6 +123,7 @@ void Fields::keep_before_change(core::ArrayId id) {
   Field& field = (*this)[id];
   if (field.grid == nullptr || are_shut_) return;
   const std::scoped_lock lock(copying_);
+  field.copy.note_change();
   const std::size_t bytes = field.grid->owners.box_of(self_).size() * field.element.size;
   if (bytes == 0 || !field.before_change.empty()) return;
   const core::RawView cells = field.shown_cells(self_);
@@ -160,8 +166,7 @@ void Fields::take_announcements(const Collectives& total) {
   }
 }
 
-void Fields::pass_boundary(Round round) {
-  boundary_ = round;
+void Fields::pass_boundary() {
   for (Field& field : fields_) std::string().swap(field.before_change);
   for (FieldGrid& grid : grids_) {
     if (!grid.is_live()) grid = {};
@@ -169,9 +174,47 @@ void Fields::pass_boundary(Round round) {
   }
 }
 
+void Fields::note_fence() {
+  is_between_fences_ = !is_between_fences_;
+  note_all_changed();
+}
+
+void Fields::note_all_changed() {
+  for (Field& field : fields_) field.copy.note_change();
+}
+
+std::pair<std::uint64_t, std::uint64_t> Fields::bytes_to_publish(core::ReadKinds kinds) const {
+  std::uint64_t all = 0;
+  std::uint64_t changed = 0;
+  for (const Field& field : fields_) {
+    if (!can_be_read() || !is_read(field, kinds)) continue;
+    const Box3 box = field.grid->holder->held_box();
+    all += std::max<std::uint64_t>(box.size() * field.element.size, field.before_change.size());
+    if (!field.copy.is_of(box)) changed += box.size() * field.element.size;
+  }
+  return {all, changed};
+}
+
+void Fields::publish(core::ReadKinds kinds, Values values, Versions& versions,
+                     Allocator& allocator) {
+  for (std::size_t number = 0; number < fields_.size(); ++number) {
+    Field& field = fields_[number];
+    if (!is_read(field, kinds)) continue;
+    core::FieldHolder& holder = *field.grid->holder;
+    const bool is_present = values == Values::kPresent;
+    if ((is_present ? holder.held_box() : field.grid->owners.box_of(self_)).empty()) continue;
+    const auto cells = is_present ? holder.held_cells(field.number) : field.shown_cells(self_);
+    const bool has_two_values = !field.before_change.empty();
+    if (has_two_values) field.copy.note_change();
+    versions[space_id(SpaceKind::kField, number)] =
+        field.copy.update(cells, field.element.size, allocator);
+    if (has_two_values && !is_present) field.copy.note_change();
+  }
+}
+
 void Fields::save(Snapshot& state, Allocator& allocator) const {
   if (grids_.empty() && !are_shut_) return;
-  Saved saved{boundary_, are_shut_};
+  Saved saved{is_between_fences_, are_shut_};
   for (const FieldGrid& grid : grids_)
     saved.grids.emplace_back(grid.has_passed_boundary, chars_in(std::as_bytes(grid.owners.all())));
   store_string(state[space_id(ControlSpace::kFields)], encode(saved).header, allocator);
@@ -185,7 +228,7 @@ void Fields::restore(const Snapshot& state) {
   const auto control = state.find(space_id(ControlSpace::kFields));
   const Saved saved =
       control == state.end() ? Saved{} : decode<Saved>(load_string(control->second));
-  boundary_ = saved.boundary;
+  is_between_fences_ = saved.is_between_fences;
   are_shut_ |= saved.are_shut;
   if (are_shut_) return;
   if (saved.grids.size() != grids_.size()) {

@@ -8,7 +8,9 @@
 #include "model/collectives.hpp"
 #include "model/snapshot.hpp"
 #include "polder/field_holder.hpp"
+#include "polder/read_kinds.hpp"
 #include "worker/fields/box_owners.hpp"
+#include "worker/fields/field_copy.hpp"
 
 namespace polder::worker {
 
@@ -41,6 +43,7 @@ struct Field {
   std::size_t dimensions = 0;
   Box3 bounds;
   std::string before_change;  // this worker's box at the boundary, if it has changed since
+  FieldCopy copy;
 
   // These throw UsageError unless the cells are in bounds, and have that many bytes.
   std::vector<Point3> checked(std::span<const Index> indices, std::size_t bytes) const;
@@ -69,8 +72,17 @@ class Fields {
   void hold_all();  // so that the next announcement leaves no cell without an owner
   void announce(Collectives& tally);
   void take_announcements(const Collectives& total);
-  void pass_boundary(Round round);
-  Round boundary() const { return boundary_; }  // the last round of the last one
+  void pass_boundary();
+
+  // An advance of an open stencil lies between two of these, and nobody reads during it.
+  void note_fence();
+  void note_all_changed();
+
+  // Of the fields that a round of the job would publish: all their bytes, and those not yet copied.
+  std::pair<std::uint64_t, std::uint64_t> bytes_to_publish(core::ReadKinds kinds) const;
+  enum class Values : bool { kOfLastBoundary, kPresent };
+  void publish(core::ReadKinds kinds, Values values, Versions& versions, Allocator& allocator);
+  bool can_be_read() const { return are_open() && !is_between_fences_; }
 
   void save(Snapshot& state, Allocator& allocator) const;
   void restore(const Snapshot& state);
@@ -79,7 +91,7 @@ class Fields {
   Rank self_;
   std::deque<FieldGrid> grids_;
   std::deque<Field> fields_;
-  Round boundary_{};
+  bool is_between_fences_ = false;
   bool are_shut_ = false;
   bool is_advancing_ = false;
   std::mutex copying_;

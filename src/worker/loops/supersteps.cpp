@@ -128,7 +128,7 @@ core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site)
   loops_.open(level, count, site);
   loops_.innermost().relayouts_before = catalog_.relayout_count();
   complete_splits(level);
-  boundaries_.open_inner_loop();
+  boundaries_.open_inner_loop(level);
   return yield();
 }
 
@@ -240,6 +240,7 @@ void Supersteps::wait(LoopFrame& frame) {
 void Supersteps::fence(const LoopFrame& frame) {
   footprint_.end_before_boundary();
   claim_ = "at one end of the advance at " + frame.site;
+  boundaries_.fields().note_fence();
   boundaries_.pass(kJobLevel, sign_claim(), {});
 }
 

@@ -2,12 +2,15 @@
 // transfers, and one at each level on the way back in, if the outer ones changed what it shows.
 #include "worker/rounds/boundaries.hpp"
 
+#include <fmt/core.h>
+
 #include <ranges>
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "worker/rounds/unpack.hpp"
+#include "worker/saves/control_spaces.hpp"
 
 namespace polder::worker {
 namespace {
@@ -29,6 +32,7 @@ bool no_route(const Route&) { return false; }
 Boundaries::Boundaries(AgentConnection& agent, Catalog& catalog)
     : agent_(agent),
       catalog_(catalog),
+      published_kinds_(agent.shape().depth(), read_kinds_),
       in_flight_(agent.shape().depth()),
       changed_at_(agent.shape().pod_level()) {
   const std::size_t depth = agent.shape().depth();
@@ -56,6 +60,8 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   const bool keeps_views = in_pod || views == Views::kStayOpen;
   if (serves_fields(level))
     fields_.hold_all();  // or a first use before wait() would go unannounced
+  on_demand_.publish_late();
+  splits_job_ = level == kJobLevel;
   splits_pod_ = keeps_views;
   has_split_pod_ |= in_pod;
   keeps_views ? show_open_views() : commit_views();
@@ -65,6 +71,7 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   lands_early_ = keeps_views && !in_pod;
   if (!in_pod) pass_inner_outward(level, "arriving early, " + doing);
   send_outward(level, doing, std::move(collectives), requests, excerpt);
+  splits_job_ = false;
   if (has_peers(level)) {
     for (const core::ArrayId id : catalog_.traffic(level).watched) {
       SharedArray& array = catalog_[id];
@@ -117,6 +124,7 @@ void Boundaries::relayout(Level level, const std::string& doing,
     receive(inner, doing);
   }
   if (has_peers(level)) show_changes(level, doing);
+  if (level == kJobLevel) on_demand_.show(position()[level].passed, serves_fields(level));
   changed_at_ = level;
   pass_inward(doing);
   publisher_.reveal_popular();
@@ -193,7 +201,7 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
       may_close(level) && collectives.by_result.empty() && requests.empty() && !last;
   Batch batch = control_.outbox.take(level);
   contribute(requests, 0, agent_.rank(), collectives);
-  fetches_.ask(requests, batch.records);
+  fetches_.ask(requests, Fetches::Source::kArrays, batch.records);
   if (serves_fields(level) && !last) {
     fields_.announce(collectives);
     field_writes_.announce(collectives);
@@ -229,7 +237,8 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   show_writes(level, doing, total, was_split ? &frozen : nullptr);
   if (!requests.empty()) finish_requests(level, doing, requests, was_split ? &frozen : nullptr);
   if (serves_fields(level))
-    finish_fields(doing, total.value().collectives, was_split ? &frozen : nullptr);
+    finish_fields(doing, total.value().collectives, requests, was_split ? &frozen : nullptr);
+  if (level == kJobLevel) on_demand_.show(position()[level].passed, serves_fields(level));
 }
 
 Collectives Boundaries::further_round(Level level, const std::string& doing, Collectives own,
@@ -240,19 +249,36 @@ Collectives Boundaries::further_round(Level level, const std::string& doing, Col
 }
 
 void Boundaries::finish_fields(const std::string& doing, const Collectives& total,
-                               FrozenTiles* frozen) {
+                               const Requests& requests, FrozenTiles* frozen) {
   fields_.take_announcements(total);
-  if (FieldWrites::are_announced(total)) {
+  const bool has_records = FieldWrites::are_announced(total) || has_fetch_from_field(requests);
+  if (has_records) {
     if (!fields_.have_all_owners()) {
       Collectives boxes;
       fields_.hold_all();
       fields_.announce(boxes);
       fields_.take_announcements(further_round(kJobLevel, doing, std::move(boxes), {}, frozen));
     }
-    further_round(kJobLevel, doing, {}, field_writes_.take_records(agent_.allocator()), frozen);
+    Fetches::Records records = field_writes_.take_records(agent_.allocator());
+    fetches_.ask(requests, Fetches::Source::kFields, records);
+    further_round(kJobLevel, doing, {}, std::move(records), frozen);
   }
-  fields_.pass_boundary(position()[kJobLevel].passed);
-  field_reads_.answer_waiting();
+  fields_.pass_boundary();
+  if (frozen != nullptr) fields_.note_all_changed();  // views may have stayed open
+  if (!has_records && frozen == nullptr) return;
+  // What has been published so far lacks those changes.
+  further_round(kJobLevel, doing, {}, fetches_.answer(), frozen);
+  fetches_.finish();
+}
+
+void Boundaries::require_published(core::ReadKinds kind, Level level, std::string_view name) const {
+  if ((published_kinds_[index(level)] & kind) != 0) return;
+  throw UsageError(fmt::format("'{}' cannot be read here, since {}", name,
+                               (read_kinds_ & kind) == 0
+                                   ? "the code that reads it was loaded after the job began. Call "
+                                     "polder::allow_reads<T, N>() in the program itself"
+                                   : "the program that took this save had no call that reads it. "
+                                     "Read it after the next boundary"));
 }
 
 void Boundaries::finish_requests(Level level, const std::string& doing, const Requests& requests,
@@ -309,7 +335,6 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   POLDER_ASSERT(!split(level));
   write_notice::await_seal();  // before another worker of this host can get further
   const Traffic& traffic = catalog_.traffic(level);
-  Allocator& allocator = agent_.allocator();
   control_.position[level].sent = control_.position[level].sent + 1;
   cargo.even_if_empty = closed;
   InFlight& in_flight = in_flight_[index(level)];
@@ -327,17 +352,39 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
     part.sources = sources_;
   }
 
-  for (const core::ArrayId id : traffic.watched) {
-    // Writes cause a second round, and nobody reads what the first one published.
-    if (part.tally.wrote || !has_peers(level) || !catalog_[id].open_at(level) ||
-        !publishes_with_rounds(level))
-      continue;
-    part.publication[space_id(SpaceKind::kArray, index(id))] =
-        cargo.frozen ? Version{cargo.frozen->at(id).snapshot(allocator)}
-                     : catalog_[id].tile().publish(agent_.prefaulted_memory());
-  }
+  publish(part, cargo.frozen);
   packer_.plan(traffic, cargo);
   in_flight.own_parcel = carrier_.send(std::move(part), doing, packer_);
+}
+
+void Boundaries::publish(RoundCarrier::Part& part, FrozenTiles* frozen) {
+  const Level level = part.level;
+  published_kinds_[index(level)] = read_kinds_;
+  if (level == kJobLevel) {
+    part.withheld_bytes = on_demand_.plan_round(splits_job_ || frozen != nullptr);
+    using enum Fields::Values;
+    if (part.withheld_bytes == 0 && fields_.can_be_read()) {
+      fields_.publish(read_kinds_, serves_fields(level) ? kPresent : kOfLastBoundary,
+                      part.publication, agent_.prefaulted_memory());
+    }
+  }
+  // Writes cause a second round, and nobody reads what the first one published.
+  if (part.tally.wrote || !has_peers(level) || !publishes_with_rounds(level)) return;
+  for (const core::ArrayId id : catalog_.traffic(level).watched) {
+    SharedArray& array = catalog_[id];
+    const bool is_unread =
+        level != agent_.shape().pod_level() && (read_kinds_ & array.read_kind()) == 0;
+    const bool is_withheld = part.withheld_bytes > 0 && array.is_on_demand_at(level);
+    if (!array.open_at(level) || is_unread || is_withheld) continue;
+    part.publication[array.published_space(level)] =
+        frozen ? Version{frozen->at(id).snapshot(agent_.allocator())}
+               : array.tile().publish(agent_.prefaulted_memory());
+  }
+}
+
+void Boundaries::open_inner_loop(Level level) {
+  early_writes_.settle();
+  if (level != kJobLevel) on_demand_.publish_late();
 }
 
 std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) {
@@ -350,6 +397,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   std::ranges::sort(parcels, {}, &OpenParcel::from);
 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
+  if (level == kJobLevel) on_demand_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
   unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, field_writes_,
@@ -373,6 +421,14 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
 const Boundaries::Control& Boundaries::save(Snapshot& state) {
   fields_.save(state, agent_.allocator());
   field_writes_.save(state, agent_.allocator());
+  on_demand_.save(state);
+  const auto is_unpublished = [&](const SharedArray& array) {
+    return array.open_at(kJobLevel) && (published_kinds_.front() & array.read_kind()) == 0;
+  };
+  if (fields_.are_open() || std::ranges::any_of(catalog_.arrays(), is_unpublished)) {
+    store_string(state[space_id(ControlSpace::kPublishedKinds)], encode(published_kinds_).header,
+                 agent_.allocator());
+  }
   for (const Level level : agent_.shape().levels()) {
     if (!split(level)) continue;
     InFlight& in_flight = in_flight_[index(level)];
@@ -413,7 +469,10 @@ void Boundaries::restore(Control control, Snapshot& state) {
   }
   fields_.restore(state);
   field_writes_.restore(state);
-  field_reads_.answer_waiting();
+  on_demand_.restore(state);
+  std::ranges::fill(published_kinds_, core::kAllReadKinds);
+  if (const auto kinds = state.find(space_id(ControlSpace::kPublishedKinds)); kinds != state.end())
+    published_kinds_ = decode<decltype(published_kinds_)>(load_string(kinds->second));
   // If the pod's boundary was split, the agent has that round from the save, and keeps it.
   publisher_.offer(position().levels.back().passed);
 }

@@ -3,9 +3,9 @@
 
 #include "worker/arrays/publisher.hpp"
 #include "worker/collectives/fetches.hpp"
-#include "worker/fields/field_reads.hpp"
 #include "worker/fields/field_writes.hpp"
 #include "worker/rounds/early_writes.hpp"
+#include "worker/rounds/on_demand.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
 
@@ -49,10 +49,11 @@ class Boundaries {
   bool published(core::ArrayId array, Level level) const {
     return index(array) <= control_.published[index(level)];
   }
+  // Throws UsageError if the level's last round has published no array of that kind.
+  void require_published(core::ReadKinds kind, Level level, std::string_view name) const;
   bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
   Publisher& publisher() { return publisher_; }
   Fields& fields() { return fields_; }
-  FieldReads& field_reads() { return field_reads_; }
   FieldWrites& field_writes() { return field_writes_; }
   Outbox& outbox() { return control_.outbox; }
   SavePoint count_superstep(Level level);
@@ -65,7 +66,7 @@ class Boundaries {
     has_open_views_ = false;
   }
   // Then an arrive() before it has been a boundary like any other to the inner levels.
-  void open_inner_loop() { early_writes_.settle(); }
+  void open_inner_loop(Level level);
   void mark_changed(core::ArrayId array);  // so that its halos travel
 
   const Control& save(Snapshot& state);
@@ -95,12 +96,14 @@ class Boundaries {
   bool serves_fields(Level level) const {
     return level == kJobLevel && fields_.are_open() && !swapping_;
   }
-  void finish_fields(const std::string& doing, const Collectives& total, FrozenTiles* frozen);
+  void finish_fields(const std::string& doing, const Collectives& total, const Requests& requests,
+                     FrozenTiles* frozen);
   Collectives further_round(Level level, const std::string& doing, Collectives own,
                             std::map<Rank, OutgoingBytes> records, FrozenTiles* frozen);
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
+  void publish(RoundCarrier::Part& part, FrozenTiles* frozen);
   bool publishes_with_rounds(Level level) const;
   bool may_close(Level level) const;
   bool has_peers(Level level) const {
@@ -114,11 +117,13 @@ class Boundaries {
   Publisher publisher_{agent_, catalog_};
   ParcelPacker packer_{catalog_, agent_.allocator()};
   RoundCarrier carrier_{agent_};
-  Fetches fetches_{catalog_, agent_.allocator()};
   Fields fields_{agent_.rank()};
-  FieldReads field_reads_{agent_, fields_};
+  Fetches fetches_{catalog_, fields_, agent_.allocator()};
   FieldWrites field_writes_{fields_};
   Control control_;
+  const core::ReadKinds read_kinds_ = core::read_kinds;
+  OnDemand on_demand_{agent_, catalog_, fields_, read_kinds_};
+  std::vector<core::ReadKinds> published_kinds_;  // by level, in its last round
   std::vector<InFlight> in_flight_;
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
   IdSet<core::ArrayId> written_;     // in the last round that was received
@@ -127,6 +132,7 @@ class Boundaries {
   EarlyWrites early_writes_;
   bool lands_early_ = false;  // during an arrive() above the pod
   bool splits_pod_ = false;   // during that too, and until the end of wait() at the pod's level
+  bool splits_job_ = false;   // during its arrive()
   bool has_open_views_ = false;
   bool has_split_pod_ = false;  // like the next, since this process started
   bool has_passed_ = false;

@@ -45,7 +45,8 @@ Blob RoundCarrier::send_over_line(Part& part, const std::string& doing,
                             .position = part.position,
                             .parcels = parcels.pack(self),
                             .tally = std::move(part.tally),
-                            .publication = std::move(part.publication)};
+                            .publication = std::move(part.publication),
+                            .withheld_bytes = part.withheld_bytes};
   message.tally.claim = {self, doing};
   if (part.sources) message.sources.emplace(part.sources->begin(), part.sources->end());
   Blob own;

@@ -16,6 +16,7 @@ class RoundCarrier {
     std::optional<std::span<const Rank>> sources;
     Tally tally;
     Versions publication;
+    std::uint64_t withheld_bytes = 0;
     bool may_lead = true;  // go on before the agent has delivered, if nothing is needed from it
   };
 

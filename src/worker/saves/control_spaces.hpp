@@ -13,7 +13,9 @@ enum class ControlSpace : std::uint8_t {
   kFootprint,
   kRequests,
   kFields,
-  kFieldWrites
+  kFieldWrites,
+  kPublishedKinds,
+  kOnDemand
 };
 
 using polder::space_id;

@@ -49,8 +49,8 @@ void Worker::reduce_each(StepId step, StateId result, Operation operation, Bytes
     const core::Type type = changeable(result).element().type;
     const std::size_t width =
         with_number_type(type, [&](auto zero) { return values.size() / sizeof zero; });
-    request(frame, result, {Request::Form::kEach, reduction_of(operation), type, width}).given +=
-        chars_in(values);
+    const Request::Form form = form_of_row(width, agent_.shape().group_size(frame.level));
+    request(frame, result, {form, reduction_of(operation), type, width}).given += chars_in(values);
   });
 }
 

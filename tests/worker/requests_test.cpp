@@ -1,6 +1,8 @@
 // Rows, scans, places, fetches, ghosts, periodic halos and runs of messages.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "hub.hpp"
 
 namespace polder::testing {
@@ -10,7 +12,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using Points = std::vector<Point<1>>;
 
-TEST(Rows, OfSeveralInstalmentsAreExactThroughSavesAndSplits) {
+TEST(Rows, InSlicesAreExactThroughSavesAndSplits) {
   run_and_replay("2x2", [](Job& job) {
     const auto sums = job.list<double>("sums");
     const auto least = job.list<int>("least");
@@ -33,6 +35,21 @@ TEST(Rows, OfSeveralInstalmentsAreExactThroughSavesAndSplits) {
     EXPECT_EQ(job.get(sums), expected);
     EXPECT_THAT(job.get(least), ElementsAre(0, -3));
     EXPECT_EQ(job.get(open, across), 1);
+  });
+}
+
+TEST(Rows, OfSeveralInstalmentsAreExactInALargeGroup) {
+  run_and_replay("3x11", [](Job& job) {
+    const auto sums = job.list<double>("sums");
+    std::vector<double> row(17'000, job.rank() % 2 == 0 ? 1e200 : -1e200);
+    std::vector<double> expected(row.size());
+    std::iota(expected.begin(), expected.end(), 0.5);
+    for (auto& step : job.once()) {
+      step.sum_each(sums, job.rank() == 0 ? expected : row);
+      step.arrive();
+      for (auto& inner : job.pod().once()) inner.wait();
+    }
+    EXPECT_EQ(job.get(sums), expected);
   });
 }
 

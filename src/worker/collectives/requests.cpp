@@ -12,9 +12,11 @@ namespace {
 using Form = Request::Form;
 
 constexpr std::size_t kColumnsInRound = 16384;
+constexpr std::size_t kMostSlices = 32;  // since each member sends to every other
 
 std::size_t rounds_for(const Request::Terms& terms) {
   if (terms.form == Form::kFetch) return is_field(terms.array) ? 1 : 2;
+  if (terms.form == Form::kEachBySlices) return 2;
   return std::max<std::size_t>((terms.width + kColumnsInRound - 1) / kColumnsInRound, 1);
 }
 
@@ -40,6 +42,10 @@ std::string reduce_before(const Request::Terms& terms, Rank self, const Collecti
 
 }  // namespace
 
+Form form_of_row(std::size_t width, std::size_t members) {
+  return width > kColumnsInRound / 2 && members <= kMostSlices ? Form::kEachBySlices : Form::kEach;
+}
+
 std::string describe(const Request& request, Catalog& catalog) {
   constexpr std::array kKinds{"sum", "min", "max"};
   constexpr std::array kTypes{"bytes", "int32", "int64", "uint32", "uint64", "float", "double"};
@@ -47,7 +53,8 @@ std::string describe(const Request& request, Catalog& catalog) {
   if (is_field(array)) return fmt::format("fetch from field {}", number_of_field(array));
   if (form == Form::kFetch) return fmt::format("fetch from '{}'", catalog[array].name());
   const char* const name = kKinds.at(index(kind));
-  if (form == Form::kEach) return fmt::format("{}_each of {} elements", name, width);
+  if (form == Form::kEach || form == Form::kEachBySlices)
+    return fmt::format("{}_each of {} elements", name, width);
   if (form == Form::kBefore) return fmt::format("{}_before", name);
   return fmt::format("arg_{} of {}", name, kTypes.at(index(type)));
 }
@@ -83,7 +90,8 @@ void contribute(const Requests& requests, std::size_t round, Rank self, Collecti
         tally.by_result[state] = {.kind = Collective::Kind::kMin, .value = request.given};
         break;
       case Form::kFetch:
-        break;  // it travels in parcels
+      case Form::kEachBySlices:
+        break;  // they travel in parcels
     }
   }
 }
@@ -92,7 +100,7 @@ void take_results(const Requests& requests, std::size_t round, Rank self, const 
                   Catalog& catalog) {
   for (const auto& [state, request] : requests) {
     const Request::Terms& terms = request.terms;
-    if (terms.form == Form::kFetch || round >= rounds_for(terms)) continue;
+    if (terms.form >= Form::kFetch || round >= rounds_for(terms)) continue;
     const Collective& all = total.by_result.at(state);
     std::string& result = catalog[state].edit();
     if (round == 0) result.clear();

@@ -10,7 +10,7 @@ class Catalog;
 
 struct Request {
   // Saves hold these numbers.
-  enum class Form : std::uint8_t { kEach, kBefore, kPlace, kFetch };
+  enum class Form : std::uint8_t { kEach, kBefore, kPlace, kFetch, kEachBySlices };
 
   // What all members, and all calls of one member, must agree on.
   struct Terms {
@@ -30,12 +30,13 @@ struct Request {
 
 using Requests = std::map<core::StateId, Request>;  // by the state that gets the result
 
+Request::Form form_of_row(std::size_t width, std::size_t members);
 std::string describe(const Request& request, Catalog& catalog);  // for a claim
 bool has_fetch(const Requests& requests);
 bool has_fetch_from_field(const Requests& requests);
 
-// A long row is reduced in instalments, one to a round, so that no agent's loop is held up by it.
-// The boundary's own round is number 0.
+// In a large group, a long row is reduced in instalments, one to a round, so that no agent's loop
+// is held up by it. The boundary's own round is number 0.
 std::size_t rounds_for(const Requests& requests);
 void contribute(const Requests& requests, std::size_t round, Rank self, Collectives& tally);
 void take_results(const Requests& requests, std::size_t round, Rank self, const Collectives& total,

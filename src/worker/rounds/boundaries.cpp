@@ -202,6 +202,7 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   Batch batch = control_.outbox.take(level);
   contribute(requests, 0, agent_.rank(), collectives);
   fetches_.ask(requests, Fetches::Source::kArrays, batch.records);
+  slices_.scatter(requests, agent_.shape().group(level, agent_.rank()), batch.records);
   if (serves_fields(level) && !last) {
     fields_.announce(collectives);
     field_writes_.announce(collectives);
@@ -286,8 +287,10 @@ void Boundaries::finish_requests(Level level, const std::string& doing, const Re
   for (std::size_t round = 1; round < rounds_for(requests); ++round) {
     Collectives own;
     contribute(requests, round, agent_.rank(), own);
+    Fetches::Records records = fetches_.answer();
+    if (round == 1) slices_.reduce(requests, agent_.shape().group(level, agent_.rank()), records);
     const Collectives total =
-        further_round(level, doing, std::move(own), fetches_.answer(), frozen);
+        further_round(level, doing, std::move(own), std::move(records), frozen);
     take_results(requests, round, agent_.rank(), total, catalog_);
     fetches_.finish();
   }
@@ -400,8 +403,8 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (level == kJobLevel) on_demand_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, field_writes_,
-         written_, lands_early_ ? &early_writes_ : nullptr);
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, slices_,
+         field_writes_, written_, lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);

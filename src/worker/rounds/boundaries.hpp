@@ -3,6 +3,7 @@
 
 #include "worker/arrays/publisher.hpp"
 #include "worker/collectives/fetches.hpp"
+#include "worker/collectives/row_slices.hpp"
 #include "worker/fields/field_writes.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/on_demand.hpp"
@@ -119,6 +120,7 @@ class Boundaries {
   RoundCarrier carrier_{agent_};
   Fields fields_{agent_.rank()};
   Fetches fetches_{catalog_, fields_, agent_.allocator()};
+  RowSlices slices_{catalog_, agent_.allocator(), agent_.rank()};
   FieldWrites field_writes_{fields_};
   Control control_;
   const core::ReadKinds read_kinds_ = core::read_kinds;

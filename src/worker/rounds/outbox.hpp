@@ -17,7 +17,9 @@ enum class RecordKind : std::uint8_t {
   kCells,     // each is a CellOffset and one value
   kQuestion,  // of a fetch: offsets in the tile
   kAnswer,    // the values there
-  kField      // a span of a stencil's field
+  kField,     // a span of a stencil's field
+  kTerms,     // a slice of a row that the receiver reduces
+  kResults    // the sender's slice, reduced
 };
 
 // Comes before the values of each record, in an outbox and in a parcel.

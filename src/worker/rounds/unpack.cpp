@@ -7,11 +7,12 @@ namespace {
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, Fetches& fetches, FieldWrites& field_writes,
-           IdSet<core::ArrayId>& written, EarlyWrites* early)
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, Fetches& fetches, RowSlices& slices,
+           FieldWrites& field_writes, IdSet<core::ArrayId>& written, EarlyWrites* early)
       : catalog_(catalog),
         frozen_(frozen),
         fetches_(fetches),
+        slices_(slices),
         field_writes_(field_writes),
         written_(written),
         early_(early) {}
@@ -72,6 +73,8 @@ class Unpacker {
     if (header.kind == RecordKind::kField) return field_writes_.land(header, reader);
     if (header.kind == RecordKind::kQuestion) return fetches_.take_question(sender, header, reader);
     if (header.kind == RecordKind::kAnswer) return fetches_.take_answer(sender, header, reader);
+    if (header.kind == RecordKind::kTerms) return slices_.take_terms(header, reader);
+    if (header.kind == RecordKind::kResults) return slices_.take_results(sender, header, reader);
     SharedArray& array = catalog_[core::ArrayId{header.target}];
     written_.insert(array.id());
     if (header.kind == RecordKind::kCells) return land_cells(array, header, reader);
@@ -133,6 +136,7 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   Fetches& fetches_;
+  RowSlices& slices_;
   FieldWrites& field_writes_;
   IdSet<core::ArrayId>& written_;
   EarlyWrites* early_;
@@ -142,9 +146,9 @@ class Unpacker {
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, Fetches& fetches, FieldWrites& field_writes,
+            FrozenTiles& frozen, Fetches& fetches, RowSlices& slices, FieldWrites& field_writes,
             IdSet<core::ArrayId>& written, EarlyWrites* early) {
-  Unpacker unpacker(catalog, frozen, fetches, field_writes, written, early);
+  Unpacker unpacker(catalog, frozen, fetches, slices, field_writes, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)

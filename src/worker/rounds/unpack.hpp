@@ -2,6 +2,7 @@
 #pragma once
 
 #include "worker/collectives/fetches.hpp"
+#include "worker/collectives/row_slices.hpp"
 #include "worker/fields/field_writes.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/parcels.hpp"
@@ -13,7 +14,7 @@ namespace polder::worker {
 // there is any. Adds the arrays whose own cells were written to `written`. They go through `early`,
 // if that is given.
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, Fetches& fetches, FieldWrites& field_writes,
+            FrozenTiles& frozen, Fetches& fetches, RowSlices& slices, FieldWrites& field_writes,
             IdSet<core::ArrayId>& written, EarlyWrites* early);
 
 }  // namespace polder::worker

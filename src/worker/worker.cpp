@@ -268,6 +268,7 @@ core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
 }
 
 core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
+  mail_.gaps.clear();
   const auto next = running([&] { return settle_before(supersteps_.end_superstep(step, ending)); });
   input_socket::report_place(place_in(loops_));
   return next;

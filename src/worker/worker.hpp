@@ -179,6 +179,7 @@ class Worker : public core::Worker {
   core::StepId without_jump_{};
   Status status_ = Status::kRunning;
   std::string failure_;
+  Mail mail_;             // that the last receive() took
   std::string returned_;  // by the last call, if nothing else holds those bytes
 };
 

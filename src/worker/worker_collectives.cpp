@@ -127,7 +127,7 @@ void Worker::all_gather(StepId step, StateId result, Bytes values) {
 
 void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
   effect(step, [&](LoopFrame&) {
-    const PrivateBytes& mailbox = catalog_[id];
+    const PrivateBytes& mailbox = catalog_[id].declared();
     const Level level = agent_.shape().level_between(agent_.rank(), to_rank(rank));
     if (!catalog_.mailbox_open_at(id, level)) {
       throw UsageError(fmt::format("mailbox '{}' is closed to rank {}. Declare it Access::kOpen",
@@ -143,13 +143,18 @@ std::vector<core::Packet> Worker::receive(StepId step, MailboxId mailbox) {
   if (auto old = running([&] { return old_messages::replay(loops_, catalog_, mailbox); })) {
     return runs_by_sender(bytes_in(returned_ = std::move(*old)));
   }
-  const auto take = [&] {
-    returned_.clear();
-    returned_.swap(catalog_[mailbox].edit());  // so both keep their memory
-    return bytes_in(returned_);
-  };
   const std::uint64_t source = source_of_value(ValueKind::kMailbox, index(mailbox));
-  return runs_by_sender(journalled(step, source, take).value_or(Bytes{}));
+  return running([&] {
+    loops_.find(step);
+    if (loops_.reentering()) return runs_by_sender(loops_.replay(source).value_or(Bytes{}));
+    catalog_[mailbox].take(mail_);
+    if (mail_.gaps.empty()) {
+      loops_.journal().record(source, bytes_in(mail_.runs));
+    } else {
+      loops_.journal().defer(source, mail_.size(), std::bind_front(&Mail::copy_to, mail_));
+    }
+    return mail_.by_sender();
+  });
 }
 
 }  // namespace polder::worker

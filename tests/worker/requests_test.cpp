@@ -53,6 +53,24 @@ TEST(Rows, OfSeveralInstalmentsAreExactInALargeGroup) {
   });
 }
 
+TEST(LongMessages, OfAnOddSizeAreWholeThroughSaves) {
+  run_and_replay("2x1", [](Job& job) {
+    using Triple = std::array<int, 3>;
+    const auto mail = job.mailbox<Triple>("mail");
+    std::vector<Triple> values(70'000);
+    for (int at = 0; Triple & value : values) value = {++at, 1, 2};
+    for (auto& step : job.supersteps(2)) {
+      step.send(mail, 1 - job.rank(), std::span(values).first(5));
+      step.send(mail, 1 - job.rank(), std::span(values).subspan(5));
+      step.wait();
+      for (auto& inner : job.pod().supersteps(step.number())) inner.wait();
+      const auto messages = step.receive(mail);
+      for (auto& inner : job.pod().once()) inner.wait();
+      EXPECT_TRUE(std::ranges::equal(messages, values, {}, &Message<Triple>::value));
+    }
+  });
+}
+
 TEST(ScansAndPlaces, GoByRankWithinTheGroup) {
   run_and_replay("2x3", [](Job& job) {
     const auto offset = job.state<int>("offset");

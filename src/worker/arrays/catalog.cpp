@@ -56,7 +56,7 @@ SharedArray& Catalog::operator[](core::ArrayId id) {
       "add, min, max or the stencil's own()");
 }
 PrivateBytes& Catalog::operator[](core::StateId id) { return find_declared(states_, id); }
-PrivateBytes& Catalog::operator[](core::MailboxId id) { return find_declared(mailboxes_, id); }
+HeldMail& Catalog::operator[](core::MailboxId id) { return find_declared(mailboxes_, id); }
 
 void Catalog::record(std::string what, std::string_view details) {
   const std::uint64_t fingerprint = mix(0, details);
@@ -295,7 +295,7 @@ core::StateId Catalog::add_state(std::string_view name, core::Element element, B
 
 core::MailboxId Catalog::add_mailbox(std::string_view name, core::Element element, Access access) {
   const auto id = next_id<core::MailboxId>(mailboxes_);
-  mailboxes_.emplace_back(name, element, Bytes{});
+  mailboxes_.emplace_back(name, element);
   mailbox_access_.push_back(access);
   record(fmt::format("mailbox '{}'", name),
          fmt::format("{} {} {}", name, signature_of(element), index(access)));
@@ -323,7 +323,7 @@ void Catalog::save(Snapshot& state, Allocator& allocator) {
     state[space_id(SpaceKind::kState, i)] = states_[i].snapshot(allocator);
   }
   for (std::size_t i = 0; i < mailboxes_.size(); ++i) {
-    state[mailbox_space(i)] = mailboxes_[i].snapshot(allocator);
+    state[mailbox_space(i)] = mailboxes_[i].whole().snapshot(allocator);
   }
 }
 
@@ -335,7 +335,7 @@ void Catalog::restore(Snapshot& state) {
     states_[i].restore(std::move(state[space_id(SpaceKind::kState, i)]));
   }
   for (std::size_t i = 0; i < mailboxes_.size(); ++i) {
-    mailboxes_[i].restore(std::move(state[mailbox_space(i)]));
+    mailboxes_[i].whole().restore(std::move(state[mailbox_space(i)]));
   }
   if (!ghosts_.empty()) route_anew();
 }

@@ -5,8 +5,8 @@
 #include <variant>
 
 #include "worker/arrays/cell_lists.hpp"
+#include "worker/arrays/held_mail.hpp"
 #include "worker/arrays/id_set.hpp"
-#include "worker/arrays/private_bytes.hpp"
 #include "worker/arrays/shared_array.hpp"
 
 namespace polder::worker {
@@ -86,7 +86,7 @@ class Catalog {
   // These throw UsageError for a handle that was never declared.
   SharedArray& operator[](core::ArrayId id);
   PrivateBytes& operator[](core::StateId id);
-  PrivateBytes& operator[](core::MailboxId id);
+  HeldMail& operator[](core::MailboxId id);
 
   std::deque<SharedArray>& arrays() { return arrays_; }
   const std::vector<PrivateBytes>& states() const { return states_; }
@@ -129,7 +129,7 @@ class Catalog {
   Rank self_;
   std::deque<SharedArray> arrays_;
   std::vector<PrivateBytes> states_;
-  std::vector<PrivateBytes> mailboxes_;
+  std::vector<HeldMail> mailboxes_;
   std::vector<Access> mailbox_access_;
   std::vector<Traffic> traffic_;
   std::vector<std::variant<core::ArrayId, Transfer, core::StateId>> routed_;  // as declared

@@ -52,12 +52,16 @@ void Journal::record(std::uint64_t source, Bytes value, Reread reread) {
   }
   if (reread && value.size() >= kLeastDeferredBytes &&
       (!deferred_.empty() || end().size() + value.size() >= kMostCopiedBytes)) {
-    deferred_.push_back(
-        {std::exchange(after_deferred_, {}), source, value.size(), std::move(reread)});
+    defer(source, value.size(), std::move(reread));
   } else {
     append_header(end(), source, value.size());
     end() += chars_in(value);
   }
+}
+
+void Journal::defer(std::uint64_t source, std::size_t size, Reread reread) {
+  if (!is_paused_)
+    deferred_.push_back({std::exchange(after_deferred_, {}), source, size, std::move(reread)});
 }
 
 void Journal::end_run(std::uint64_t source, Run& run) {

@@ -43,6 +43,7 @@ class Journal {
  public:
   // `source` says what a value came from, so that a different way in is noticed.
   void record(std::uint64_t source, Bytes value, Reread reread = {});
+  void defer(std::uint64_t source, std::size_t size, Reread reread);  // in place of record()
   void settle();  // before a boundary, if the journal may be needed after it
   void settle_reads_of(core::ArrayId array);  // before it changes in place
   void note_view() { has_viewed_ = true; }

@@ -59,6 +59,7 @@ class BlobReader {
 
   bool at_end() const { return left_ == 0; }
   std::span<const Piece> blob() const { return blob_; }  // empty if it was given plain bytes
+  const Piece& current_piece() const { return blob_[blob_.size() - pieces_.size() - 1]; }
 
   // Shows the next `size` bytes to `visit` in one or more parts, each a multiple of `unit`, which
   // is at most 8.

@@ -1,6 +1,6 @@
 #include "worker/rounds/unpack.hpp"
 
-#include "worker/rounds/message_runs.hpp"
+#include <set>
 
 namespace polder::worker {
 namespace {
@@ -30,7 +30,7 @@ class Unpacker {
   }
 
   void records(Rank sender, BlobReader& reader) {
-    run_starts_.clear();
+    runs_.clear();
     while (!reader.at_end()) {
       if (!land_single_cells(reader)) record(sender, reader);
     }
@@ -124,13 +124,9 @@ class Unpacker {
 
   // Messages that follow each other in a parcel make one run, however many calls sent them.
   void deliver(Rank sender, const WriteHeader& header, BlobReader& reader) {
-    std::string& held = catalog_[core::MailboxId{header.target}].edit();
-    const auto [start, is_new] = run_starts_.try_emplace(header.target, held.size());
-    if (is_new) held.append(sizeof(RunHeader), '\0');
-    held.reserve(held.size() + header.size);
-    reader.consume(header.size, 1, [&](std::size_t, Bytes part) { held += chars_in(part); });
-    const RunHeader run{index(sender), held.size() - start->second - sizeof run};
-    std::memcpy(&held[start->second], &run, sizeof run);
+    HeldMail& held = catalog_[core::MailboxId{header.target}];
+    if (runs_.insert(header.target).second) held.begin_run(sender);
+    held.add_to_run(reader, header.size);
   }
 
   Catalog& catalog_;
@@ -140,7 +136,7 @@ class Unpacker {
   FieldWrites& field_writes_;
   IdSet<core::ArrayId>& written_;
   EarlyWrites* early_;
-  std::map<std::uint16_t, std::size_t> run_starts_;  // of the current sender, by mailbox
+  std::set<std::uint16_t> runs_;  // the mailboxes in which the current sender has one
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ std::string as_runs(Bytes messages, std::size_t size) {
 void restore(Catalog& catalog, const Snapshot& state) {
   for (const auto& [space, chain] : state) {
     if (space != space_id(SpaceKind::kMailbox, number_of(space))) continue;
-    PrivateBytes& mailbox = catalog[static_cast<core::MailboxId>(number_of(space) + 1)];
+    PrivateBytes& mailbox = catalog[static_cast<core::MailboxId>(number_of(space) + 1)].whole();
     mailbox.edit() = as_runs(bytes_in(load_string(chain)), mailbox.element().size);
   }
 }
@@ -29,7 +29,7 @@ std::optional<std::string> replay(LoopStack& loops, Catalog& catalog, core::Mail
   if (!loops.reentering()) return std::nullopt;
   const auto known = loops.replay_if_next(source_of_value(ValueKind::kOldMessages, index(mailbox)));
   if (!known) return std::nullopt;
-  return as_runs(*known, catalog[mailbox].element().size);
+  return as_runs(*known, catalog[mailbox].declared().element().size);
 }
 
 }  // namespace polder::worker::old_messages

@@ -620,7 +620,10 @@ TEST_F(Planner, HandsOnTheNewestVersionOfEachEntry) {
   save_job_at(10);
   volunteers[1].record->entries = {{"a", {2, "new"}}, {"b", {1, "only"}}};
   volunteers[4].record->entries = {{"a", {1, "old"}}};
-  EXPECT_EQ(std::get<Plan>(draw()).entries, volunteers[1].record->entries);
+  const Plan plan = std::get<Plan>(draw());
+  auto expected = volunteers[1].record->entries;
+  expected["output.timeline"] = {plan.run};
+  EXPECT_EQ(plan.entries, expected);
 }
 
 TEST_F(Planner, SaysWhatChanged) {

@@ -152,7 +152,8 @@ bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& fi
 bool WrittenFiles::is_users_copy(const Place& place, const File& file) const {
   const FileStatus now = status_of(place.path);
   const FileStatus& then = file.last.after;
-  if (!now.exists() || now.changed_ns < then.changed_ns || now.size < then.size) return false;
+  if (!now.exists() || now.changed_ns < then.changed_ns) return false;
+  if (now.size < then.size) return now.size == 0 && !file.copy;
   if (now.changed_ns == then.changed_ns && now.size == then.size) return true;
   return !file.copy && (now.size == then.size || !books_.has_forked_since(file.last.stamp));
 }
@@ -212,11 +213,12 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
 }
 
 void WrittenFiles::refuse_lost(const std::string& path) const {
-  throw UsageError(fmt::format(
-      "the program goes on with {}, but this machine lacks the {} bytes that it had, and the "
-      "save holds no copy. Copy the file here with its time stamp (cp -p), and resume. Keep large "
-      "files, and those that several ranks write, in a folder that all hosts share",
-      path, has(path) ? last_status(path).size : 0));
+  throw UsageError(
+      fmt::format("the program goes on with {}, but this machine lacks the {} bytes that it had, "
+                  "and the save holds no copy. Copy the file here with its time stamp (cp -p), or "
+                  "create an empty one to go on without them, and resume. Keep large files, and "
+                  "those that several ranks write, in a folder that all hosts share",
+                  path, has(path) ? last_status(path).size : 0));
 }
 
 }  // namespace polder::image

@@ -23,7 +23,12 @@ typedef enum {
   POLDER_DOUBLE
 } polder_type;
 typedef enum { POLDER_PUT, POLDER_ADD, POLDER_MIN, POLDER_MAX } polder_operation;
-typedef enum { POLDER_OPEN, POLDER_OPEN_IN_POD, POLDER_CLOSED, POLDER_OPEN_ON_DEMAND } polder_access;
+typedef enum {
+  POLDER_OPEN,
+  POLDER_OPEN_IN_POD,
+  POLDER_CLOSED,
+  POLDER_OPEN_ON_DEMAND
+} polder_access;
 typedef enum { POLDER_READ, POLDER_WRITE, POLDER_OVERWRITE, POLDER_UPDATE } polder_view_mode;
 
 typedef struct {

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxStaleBoxes = 256;
 
 constexpr std::size_t kCellsFetchedAhead = 24;
+constexpr std::size_t kRowsFetchedAhead = 12;
 
 // After many small writes, it is cheaper to log the whole tile.
 constexpr std::size_t kBytesWorthAnEntry = 256;
@@ -205,6 +206,18 @@ void Tile::apply(Operation operation, const Write& write) {
   if (changes_nothing(operation, write)) return;
   log_write(write);
   combine(operation, write);
+  history_.mark_bytes(write.offset, write.values.size());
+}
+
+// A halo at the side has a few bytes in each row, and so a cache miss for each write.
+void Tile::put_in_halo(const Write& write) {
+  const std::uint64_t ahead =
+      std::min(write.offset + kRowsFetchedAhead * format_.row_bytes, format_.bytes);
+  __builtin_prefetch(front() + ahead, 1);
+  if (back_) __builtin_prefetch(back_->data() + ahead, 1);
+  if (changes_nothing(Operation::kPut, write)) return;
+  if (!writing_back()) log_span(seen_, write.offset, write.values.size());
+  combine(Operation::kPut, write);
   history_.mark_bytes(write.offset, write.values.size());
 }
 

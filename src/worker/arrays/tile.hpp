@@ -63,6 +63,7 @@ class Tile {
     Bytes values;
   };
   void apply(Operation operation, const Write& write);
+  void put_in_halo(const Write& write);                               // which no other worker reads
   void apply_pieces(Operation operation, std::vector<Write> writes);  // that do not overlap
 
   // Each record starts with a cell's offset, in 4 or 8 bytes, and ends with a value.

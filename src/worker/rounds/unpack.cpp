@@ -23,6 +23,8 @@ class Unpacker {
     if (route.is_of_ghosts()) return read_into_list(reader, route.offsets, catalog_[route.ghosts]);
     SharedArray& array = catalog_[route.array];
     if (!route.halo) written_.insert(route.array);
+    if (route.halo && !needs_each_write(route.array))
+      return fill_halo(array.tile(), route.box, reader);
     if (presence == Presence::kWhole) return fill(array, route.box, reader);
     for (Box3 part; !(part = reader.read<Box3>()).empty();) {
       fill(array, shifted(part, route.box.begin), reader);
@@ -102,6 +104,14 @@ class Unpacker {
   void fill(SharedArray& array, const Box3& box, BlobReader& reader) {
     array.tile().format().for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
       land(array, Operation::kPut, {offset, size}, reader);
+    });
+  }
+
+  static void fill_halo(Tile& tile, const Box3& box, BlobReader& reader) {
+    tile.format().for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+      reader.consume(size, 1, [&](std::size_t done, Bytes values) {
+        tile.put_in_halo({offset + done, values});
+      });
     });
   }
 

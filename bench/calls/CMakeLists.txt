@@ -4,3 +4,6 @@ target_link_libraries(bench-calls PRIVATE polder::polder)
 
 add_executable(bench-heat heat.cpp)
 target_link_libraries(bench-heat PRIVATE polder::polder)
+
+add_executable(bench-calls-c on_polder.c)
+target_link_libraries(bench-calls-c PRIVATE polder::c)

@@ -1,7 +1,8 @@
 // Heat on a square of floats, as a stencil or as an array, with scattered reads and adds.
-// Usage: bench-heat stencil|closed-stencil|array|closed-array|on-demand-array SIZE STEPS EVERY
-// POINTS Each worker reads and adds at POINTS cells after each EVERY steps. A closed array fetches
-// them.
+// Usage: bench-heat [closed-]stencil|[closed-|on-demand-]array SIZE STEPS EVERY POINTS
+// Each worker reads and adds at POINTS cells after each EVERY steps. A closed array fetches them.
+// With EVERY 1 an array needs only one superstep for both, and reads the cells from before the
+// step.
 #include <bit>
 #include <chrono>
 #include <cstdio>
@@ -102,7 +103,11 @@ void as_array(polder::Job& job, const Plan& plan) {
     }
   }
   time(job, plan, [&](const polder::Step& step) {
-    for (auto& inner : job.supersteps(plan.every)) take_step(inner, heat);
+    if (plan.every == 1) {
+      take_step(step, heat);
+    } else {
+      for (auto& inner : job.supersteps(plan.every)) take_step(inner, heat);
+    }
     if (plan.access != polder::Access::kClosed) return couple(step, heat, plan);
     if (plan.points > 0) step.fetch(fetched, heat, points_of(step, plan, step.number()));
   });

@@ -15,6 +15,10 @@ constexpr Index kMostLegSteps = 256;
 constexpr Seconds kLongestSuperstep{1};
 constexpr Index kMostLegs = 16;
 
+// Few teams run further ahead, so more legs only serve to make a superstep worth its boundary.
+constexpr Index kEnoughLegs = 4;
+constexpr Seconds kShortSuperstep{0.25};
+
 // A box that no cache holds would come from memory every few steps, so its supersteps are longer.
 constexpr Index kCellsInCache = 1 << 22;
 constexpr Index kFewestStepsOfLargeBox = 32;
@@ -87,7 +91,9 @@ Cadence best_cadence(std::span<const Index> extents, Index reach, Seconds step_t
   }
   if (extents.empty()) return best;
   const Index pyramid_steps = std::ranges::min(extents) / (2 * reach);
-  best.legs = std::clamp<Index>(std::min(most_steps, pyramid_steps) / best.leg_steps, 1, kMostLegs);
+  const double short_legs = kShortSuperstep / (step_time * best.leg_steps);
+  const auto most_legs = static_cast<Index>(std::clamp<double>(short_legs, kEnoughLegs, kMostLegs));
+  best.legs = std::clamp<Index>(std::min(most_steps, pyramid_steps) / best.leg_steps, 1, most_legs);
   return best;
 }
 

@@ -8,6 +8,10 @@ using Motion = Prospect::Motion;
 // Now and then no team runs on, so that the cuts can jump.
 constexpr Index kSuperstepsBetweenJumps = 32;
 
+// In a jump, some team of a large fleet gets a whole new box, and all wait for as long as tens of
+// steps take. So the cuts only creep after a shorter advance than this.
+constexpr Index kStepsWorthAJump = 512;
+
 Index next_with_legs(const Course& course, Index superstep) {
   return superstep + (superstep + 1 < course.supersteps && course.is_review(superstep + 1) ? 2 : 1);
 }
@@ -36,6 +40,8 @@ std::vector<Prospect> prospects_from(const Course& course, Index superstep, Inde
     superstep = next;
   }
   const Index travel = prospects.back().travel;
+  if (course.legs_of(course.supersteps - 1).back().end() < kStepsWorthAJump)
+    motion = Motion::kCreep;
   prospects.push_back({motion, travel});
   prospects.resize(count, {Motion::kCreep, travel});
   return prospects;

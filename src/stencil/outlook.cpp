@@ -25,13 +25,15 @@ bool runs_on(const Course& course, Index superstep) {
 // A cut may jump only where nobody can have run ahead. Of the next advance it is only known that it
 // starts so, and it may start after any review.
 std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach,
-                                     bool may_run_on) {
+                                     bool may_run_on, std::size_t teams) {
   const std::size_t count = course.legs_of(superstep).size() + PlannerTree::kMostLegsAhead;
   std::vector<Prospect> prospects;
   Motion motion = Motion::kCreep;
   for (bool is_certain = true; superstep < course.supersteps && prospects.size() < count;) {
-    for (const Leg& leg : course.legs_of(superstep)) {
-      prospects.push_back({leg.steps == 0 ? Motion::kJump : motion, leg.steps * reach});
+    for (Index number = 0; const Leg& leg : course.legs_of(superstep)) {
+      // The root's first cuts would undo whatever lower planners had fitted before.
+      const bool fits = leg.steps == 0 && number++ >= PlannerTree::legs_to_act(teams);
+      prospects.push_back({fits ? Motion::kJump : motion, leg.steps * reach});
       motion = Motion::kCreep;
     }
     if (is_certain && !(may_run_on && runs_on(course, superstep))) motion = Motion::kJump;
@@ -54,12 +56,13 @@ bool may_run_on(const core::RawRules& rules) {
          !(rules.prepare || rules.watch || rules.settle || rules.has_checked_views);
 }
 
-Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on) {
+Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on,
+                     std::size_t teams) {
   Outlook outlook;
   if (course.is_review(superstep)) {
     --superstep;
   } else {
-    outlook.prospects = prospects_from(course, superstep, reach, may_run_on);
+    outlook.prospects = prospects_from(course, superstep, reach, may_run_on, teams);
   }
   if (may_run_on && runs_on(course, superstep)) {
     outlook.later_legs = course.legs_of(next_with_legs(course, superstep));

@@ -15,6 +15,7 @@ struct Outlook {
   std::vector<Leg> later_legs;      // of the next superstep with steps, if teams run on into that
 };
 
-Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on);
+Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on,
+                     std::size_t teams);
 
 }  // namespace polder::stencil

@@ -72,6 +72,8 @@ Index PlannerTree::legs_ahead(std::size_t teams) {
   return std::max<Index>(0, 2 * Index{tiers_of(teams)} - 1);
 }
 
+Index PlannerTree::legs_to_act(std::size_t teams) { return tiers_of(teams) + legs_ahead(teams); }
+
 // Reports go up a tier in one leg, and plans come down in two. Only then do the lower planners
 // learn of the work in their new boxes.
 Index PlannerTree::legs_to_fit(std::size_t teams) {

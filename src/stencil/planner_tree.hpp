@@ -70,6 +70,8 @@ class PlannerTree {
 
   // The leg that the root plans is so many after the present one.
   static Index legs_ahead(std::size_t teams);
+  // From the first reports until the root's cuts follow them.
+  static Index legs_to_act(std::size_t teams);
   // From the first reports until all tiers have followed them, if the cuts may jump.
   static Index legs_to_fit(std::size_t teams);
 

@@ -212,7 +212,8 @@ class Stencil : public core::Stencil,
       if (owner() && std::exchange(has_new_rules, false)) owner()->begin_advance(rules);
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
-        const Outlook outlook = outlook_from(course, at.number, call.reach, may_run_on(rules));
+        const Outlook outlook =
+            outlook_from(course, at.number, call.reach, may_run_on(rules), holders().count());
         const CellOwner::Stint stint{
             at.step,           wider_rules ? *wider_rules : rules, grid, legs, outlook.prospects,
             outlook.later_legs};

@@ -11,8 +11,11 @@ constexpr std::size_t kMostRefitsThatCount = 6;
 
 void RankMover::think(const Save& base, bool has_printed_all) {
   std::optional<Change> change = needed_move();
+  // Ranks that go back to a spare gain only speed, which a rollback would cost. But a pod that
+  // lacks a domain cannot wait for its next save.
+  const bool is_worth_a_rollback = change && (change->drained || domains_ < kDomains);
   const SaveScheduler::Move move =
-      change ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
+      is_worth_a_rollback ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
   const Duration waited =
       change && change->drained ? leader_.reports().of(*change->drained).draining_for : Duration();
   if (!change) change = wider_seating();

@@ -162,23 +162,6 @@ def test_a_resume_names_a_file_that_has_changed_or_is_lost(start_job, tmp_path, 
     assert (home / "output").read_bytes()[2 << 20 :] == b"a" * (rounds - 1)
 
 
-def test_an_empty_file_takes_the_place_of_a_lost_one(start_job, tmp_path, gate):
-    ours = build(tmp_path, "polder-mpicc", "copier.c")
-
-    def start(home):
-        prefix = inside(home)
-        (home / "input").write_text("a")
-        (home / "output").touch()
-        options = f"--shape 1 --local 1 --save-every job=25 {CALM}"
-        return start_job(options, ours, prefix=prefix, directory=tmp_path / "job")
-
-    stop(start(tmp_path / "old"))
-    job = start(tmp_path / "new")
-    wait_for_work(job)
-    finish(job, gate)
-    assert (tmp_path / "new" / "output").read_bytes().endswith(b"a")
-
-
 def test_a_failure_that_a_resume_repeats_names_the_remedy(start_job, tmp_path, gate):
     ours = build(tmp_path, "polder-mpicc", "copier.c")
 

@@ -87,6 +87,18 @@ def test_what_cannot_be_taken_back_is_named(start_job, tmp_path):
     ledger.finish_as_mpich()
 
 
+def test_an_empty_file_takes_the_place_of_a_lost_one(start_job, tmp_path):
+    ledger = Ledger(start_job, tmp_path, "small")
+    ledger.home.rename(tmp_path / "lost")
+    (tmp_path / "stop").unlink()
+    assert "goes on with of-all" in ledger.start("--accept-changed-inputs").finish().stderr
+    (ledger.home / "of-all").touch()
+    job = ledger.start()
+    wait_until(lambda: (ledger.home / "of-all").stat().st_size > 40 or job.launcher.poll(), "lines")
+    (tmp_path / "stop").touch()
+    assert job.finish().status == 0
+
+
 @pytest.mark.parametrize("reboots", [False, True])
 def test_a_replay_leaves_alone_what_has_been_renamed(start_job, tmp_path, reboots):
     ours, theirs = build_both(tmp_path, "mpicc", "restarts.c")

@@ -45,7 +45,9 @@ def lines(workload: Workload) -> list[str]:
         ranks, indices = math.prod(map(int, workload.shape.split("x"))), []
         for rank in range(ranks):
             drawn = (epoch * ranks + rank) * 3 + purpose
-            indices += [(drawn := mix(drawn, 1)) % size for _ in range(12 * axes)]
+            for _ in range(12 * axes):
+                drawn = mix(drawn, 1)
+                indices.append(drawn % size)
         return tuple(np.reshape(indices, (-1, axes)).T)
 
     field, record, watched, printed = np.zeros_like(odd), np.zeros_like(odd), 0, []

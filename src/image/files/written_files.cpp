@@ -21,17 +21,22 @@ constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
 
+bool was_given_to_another_rank(const Place& place) {
+  return std::ranges::any_of(place.book->of_others(), [&](const Note& note) {
+    return note.kind == Note::Kind::kGiven && note.path == place.path;
+  });
+}
+
 // As when ranks that each had a disk of their own come to share one.
 bool is_made_by_another_rank(const Place& place) {
-  if (!place.book || !status_of(place.path).exists()) return false;
-  bool is_made = false;
-  for (const Note& note : place.book->of_others()) {
-    if (note.kind == Note::Kind::kMoved ? note.text != place.path : note.path != place.path)
-      continue;
-    if (note.kind == Note::Kind::kGiven) return false;
-    is_made |= note.is_step_back();
-  }
-  return is_made;
+  return status_of(place.path).exists() &&
+         std::ranges::any_of(place.book->of_others(),
+                             [&](const Note& note) {
+                               return note.is_step_back() &&
+                                      (note.kind == Note::Kind::kMoved ? note.text : note.path) ==
+                                          place.path;
+                             }) &&
+         !was_given_to_another_rank(place);
 }
 
 }  // namespace
@@ -152,6 +157,7 @@ bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& fi
 bool WrittenFiles::is_users_copy(const Place& place, const File& file) const {
   const FileStatus now = status_of(place.path);
   const FileStatus& then = file.last.after;
+  if (now.exists() && !file.copy && was_given_to_another_rank(place)) return true;
   if (!now.exists() || now.changed_ns < then.changed_ns) return false;
   if (now.size < then.size) return now.size == 0 && !file.copy;
   if (now.changed_ns == then.changed_ns && now.size == then.size) return true;

@@ -16,6 +16,7 @@ with polder.Job() as job:
     total = job.state("total", np.float64)
     next_rank = (job.rank + 1) % job.ranks
     theirs = job.tile(array, next_rank)[0].start
+    values = np.zeros(0)
 
     def send(step: polder.Step) -> None:
         step.send(mail, next_rank, values)

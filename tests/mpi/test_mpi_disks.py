@@ -87,7 +87,10 @@ def names_in(folder):
 def restore_in_place(backup, folder):
     """As a file system goes back to a snapshot, where files keep their inodes."""
     for name in sorted(names_in(folder) - names_in(backup), reverse=True):
-        (Path.rmdir if (folder / name).is_dir() else Path.unlink)(folder / name)
+        if (folder / name).is_dir():
+            (folder / name).rmdir()
+        else:
+            (folder / name).unlink()
     shutil.copytree(backup, folder, dirs_exist_ok=True)
 
 

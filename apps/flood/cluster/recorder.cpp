@@ -34,9 +34,9 @@ void Recorder::start(const polder::Step& step, const Slice& own) {
 void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
                       const Volumes& moved) {
   const Peaks peaks = fields_.peaks(slice);
-  record_times(problem_, tick, depth, peaks, window_of(slice.owned()));
-  kernel::record_peaks(depth, peaks, window_of(slice.owned()), problem_.arrival_depth,
-                       static_cast<float>(tick.end()));
+  const Window cells = window_of(slice.owned()) & depth.window;
+  record_times(problem_, tick, depth, peaks, cells);
+  kernel::record_peaks(depth, peaks, cells, problem_.arrival_depth, static_cast<float>(tick.end()));
   if (moved == Volumes{}) return;
   noted_.note(slice.step(), [&](Ledger& noted) { noted.add_moved(tick.report, moved); });
 }

@@ -74,13 +74,13 @@ void Stretch::step_slice(const Slice& slice) {
         nodes);
   };
   fields_.network() ? fields_.network()->step(slice, std::ref(step_cells)) : step_cells({});
-  const auto& [found, moved] = outcome;
+  const auto& [found, moved, moving] = outcome;
   if (!problem_.time_step) note(slice, step.tick, found);
   if (!recorder_) return;
-  recorder_->record(slice, next.depth, step.tick, moved);
+  recorder_->record(slice, next.depth.part(moving), step.tick, moved);
   // Before the step, since a speed needs the cells around its own.
   if (problem_.hazard != Hazard::kNone)
-    kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
+    kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned & moving);
 }
 
 void Stretch::note(const Slice& slice, const Tick& tick, const Survey& survey) {

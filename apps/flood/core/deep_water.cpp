@@ -143,15 +143,14 @@ Window DeepPart(const Coefficients& step, const Plane<const float>& depth, const
   Window part;
   for (Index row = cells.top; row < cells.bottom; ++row) {
     const float* const line = depth.at(row, cells.left);
-    for (Index at = 0, end = cells.columns(); at < end; at += kLanes) {
-      if (!any(load(line + at) > all(common))) [[likely]]
-        continue;
-      Index west = at;
-      Index east = std::min(at + kLanes, end);
-      while (west < east && line[west] <= common) ++west;
-      while (west < east && line[east - 1] <= common) --east;
-      part = part | Window{row, cells.left + west, row + 1, cells.left + east};
-    }
+    const auto has_deep = [&](Index at) HWY_ATTR { return any(load(line + at) > all(common)); };
+    Index west = 0;
+    Index east = cells.columns();
+    while (west < east && !has_deep(west)) west += kLanes;
+    while (west + kLanes < east && !has_deep(east - kLanes)) east -= kLanes;
+    while (west < east && line[west] <= common) ++west;
+    while (west < east && line[east - 1] <= common) --east;
+    if (west < east) part = part | Window{row, cells.left + west, row + 1, cells.left + east};
   }
   return part;
 }

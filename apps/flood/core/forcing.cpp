@@ -196,12 +196,31 @@ Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Pl
   return gain;
 }
 
-std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
-  std::vector<Window> windows;
+// All but the rain.
+void Forcing::for_each_source(std::span<const Dose> doses, const auto& action) const {
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
     const auto adds = [&](const Dose& dose) { return dose.inflows[inflow].more > 0; };
-    if (std::ranges::any_of(doses, adds)) windows.push_back(supplies_[inflow].bounds);
+    if (std::ranges::any_of(doses, adds)) action(supplies_[inflow].bounds);
   }
+  for (const LevelEdge& edge : held_edges_) action(edge.cells);
+  for (const LevelEdge& edge : open_edges_) action(edge.cells);
+}
+
+Window Forcing::stirred_in(const Dose& dose, const Window& cells) const {
+  Window part;
+  const auto add = [&](const Window& window) { part = part | (window & cells); };
+  for_each_source({&dose, 1}, add);
+  for (const Shower& shower : dose.showers) {
+    constexpr std::size_t kMostWindows = 32;  // that are worth looking through
+    if (shower.spell->wet.size() > kMostWindows) return cells;
+    std::ranges::for_each(shower.spell->wet, add);
+  }
+  return part;
+}
+
+std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
+  std::vector<Window> windows;
+  for_each_source(doses, [&](const Window& window) { windows.push_back(window); });
   std::set<const Spell*> seen;
   for (const Dose& dose : doses) {
     for (const Shower& shower : dose.showers) {
@@ -209,8 +228,6 @@ std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
       windows.insert(windows.end(), shower.spell->wet.begin(), shower.spell->wet.end());
     }
   }
-  for (const LevelEdge& edge : held_edges_) windows.push_back(edge.cells);
-  for (const LevelEdge& edge : open_edges_) windows.push_back(edge.cells);
   return windows;
 }
 

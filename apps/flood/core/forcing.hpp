@@ -54,6 +54,9 @@ class Forcing {
   // The windows in which these doses may change a dry cell that is under no mask.
   std::vector<Window> stirred(std::span<const Dose> doses) const;
 
+  // A window that holds those parts of them which are in `cells`.
+  Window stirred_in(const Dose& dose, const Window& cells) const;
+
  private:
   struct Supply {
     RunningTotal volume;
@@ -61,6 +64,7 @@ class Forcing {
     Window bounds;
   };
 
+  void for_each_source(std::span<const Dose> doses, const auto& action) const;
   bool is_held(const GroundView& ground, Index row, Index column) const;
   float depth_at_level(const Dose& dose, const GroundView& ground, CoastPlace place, Index row,
                        Index column) const;

@@ -104,8 +104,6 @@ class Outskirts {
 struct VectorSet {
   std::uint64_t bits = 0;
 
-  void add_if(bool is_in, std::uint64_t at) { bits |= std::uint64_t{is_in} << at / kLanes; }
-
   VectorSet begin() const { return *this; }
   static VectorSet end() { return {}; }
   Index operator*() const { return Index{__builtin_ctzll(bits)} * kLanes; }
@@ -173,8 +171,7 @@ struct Scratch {
   std::array<CellRow, 2> rows;
   std::array<CellRow::Values, 4> urgencies;
   std::array<CellRow::Values, 2> velocities;  // by axis. At first, what they gain in a step
-  CellRow::Values passing_depths;
-  CellRow::Values inside;  // 1 in the box's columns, and 0 beyond them
+  CellRow::Values inside;                     // 1 in the box's columns, and 0 beyond them
 };
 
 // The vectors of a row that have a cell whose faces are due at this step.
@@ -409,8 +406,14 @@ class Sweep {
     const Sides<kAxis> sides = sides_in<kAxis>(row);
     const auto urgency = urgencies_of_faces<kAxis>(row);
     const Face<float*> to = new_faces_in(kAxis, row);
-    Scratch& scratch = scratch_;
-    const auto store = [&](Index at, Face<Lanes> face) HWY_ATTR FLOOD_INLINE {
+    const CellRow::Values& velocities = scratch_.velocities[kAxis];
+    for (const Index at : vectors) {
+      const Lanes velocity = load(&velocities[at]);
+      Lanes depth = passing_depth(step, sides.here(at), sides.next(at), velocity);
+      if (any(may_choke(velocity, depth)))
+        depth =
+            choked_depth(sides.here(at), sides.next(at), faces.around(kAxis, at), velocity, depth);
+      Face<Lanes> face = fill_face(sides.here(at), sides.next(at), velocity, depth);
       if (kHasStrides) {
         const Mask is_due = urgency(at) >= step.due_urgency;
         const Face<Lanes> was = faces.pair(kAxis, at).second;
@@ -420,22 +423,6 @@ class Sweep {
         lanes.store(face.flow.values, to.flow + at);
         lanes.store(face.velocity.values, to.velocity + at);
       });
-    };
-    VectorSet fast;
-    for (const Index at : vectors) {
-      const Lanes velocity = load(&scratch.velocities[kAxis][at]);
-      const Lanes depth = passing_depth(step, sides.here(at), sides.next(at), velocity);
-      store(at, fill_face(sides.here(at), sides.next(at), velocity, depth));
-      CellRow::put(depth, scratch.passing_depths, at);
-      fast.add_if(any(may_choke(velocity, depth)), at);
-    }
-    for (const Index at : fast) {
-      const Lanes velocity = load(&scratch.velocities[kAxis][at]);
-      const Lanes depth = load(&scratch.passing_depths[at]);
-      const Lanes choked =
-          choked_depth(sides.here(at), sides.next(at), faces.around(kAxis, at), velocity, depth);
-      if (any(choked < depth))
-        store(at, fill_face(sides.here(at), sides.next(at), velocity, choked));
     }
   }
 
@@ -494,23 +481,6 @@ float StepFaces(const Coefficients& step, const GroundView& ground, const WaterV
   return greatest(fastest);
 }
 
-bool IsStill(const WaterView& water, const Window& box, float dry_depth) {
-  const Columns columns(water.depth, box);
-  for (Index row = box.top; row < box.bottom; ++row) {
-    Vector deepest = all(0);
-    Vector fastest = all(0);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const auto value = [&](const Plane<const float>& plane) HWY_ATTR {
-        return hn::Abs(lanes.keep(load(plane.at(row, columns.first + at))));
-      };
-      deepest = hn::Max(deepest, value(water.depth));
-      fastest = hn::Max(fastest, hn::Max(value(water.east), value(water.south)));
-    });
-    if (!hn::AllFalse(Wide(), hn::Or(deepest >= all(dry_depth), fastest > all(0)))) return false;
-  }
-  return true;
-}
-
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -519,7 +489,6 @@ namespace flood::kernel {
 
 HWY_EXPORT(MoveWater);
 HWY_EXPORT(StepFaces);
-HWY_EXPORT(IsStill);
 
 float move_water(const scheme::Coefficients& step, const WaterView& old, const Plane<float>& depth,
                  const Window& box) {
@@ -529,10 +498,6 @@ float move_water(const scheme::Coefficients& step, const WaterView& old, const P
 float step_faces(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                  const Forced& forced, const Water& next, const Window& box, Cells cells) {
   return HWY_DYNAMIC_DISPATCH(StepFaces)(step, ground, old, forced, next, box, cells);
-}
-
-bool is_still(const WaterView& water, const Window& box, float dry_depth) {
-  return box.empty() || HWY_DYNAMIC_DISPATCH(IsStill)(water, box, dry_depth);
 }
 
 namespace {

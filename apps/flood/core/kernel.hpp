@@ -30,13 +30,10 @@ inline Window with_far_sides(const Window& box) {
 float move_water(const scheme::Coefficients& step, const WaterView& old, const Plane<float>& depth,
                  const Window& box);
 
-// Sets the box in `next`, once the forcing has changed those depths. It may load a row
-// of them beyond the far sides, and one above. Returns the box's fastest signal.
+// Sets the box in `next`, once the forcing has changed those depths. Returns the fastest
+// signal of those of its cells whose stride begins.
 float step_faces(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                  const Forced& forced, const Water& next, const Window& box, Cells cells);
-
-// Whether the box has no flow, and no cell as deep as `dry_depth`.
-bool is_still(const WaterView& water, const Window& box, float dry_depth);
 
 // The instruction sets that this processor can run, the widest first. That one is the default.
 std::vector<std::string> instruction_sets();

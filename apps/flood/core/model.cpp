@@ -3,6 +3,7 @@
 #include "core/deep_water.hpp"
 #include "core/grains.hpp"
 #include "core/kicks.hpp"
+#include "core/still_water.hpp"
 
 namespace flood {
 namespace {
@@ -46,10 +47,11 @@ Model::Outcome Model::step_panels(const Terms& terms, const GroundView& ground,
   for (Index top = box.top; top < box.bottom; top += kPanelRows) {
     for (Index left = box.left; left < box.right; left += kernel::kMostColumns) {
       const Window panel = box & Window{top, left, top + kPanelRows, left + kernel::kMostColumns};
-      const auto [found, moved] =
+      const auto [found, moved, moving] =
           step_panel(terms, ground, old, next, panel, counted & panel, cells, nodes);
       outcome.found = outcome.found | found;
       outcome.moved += moved;
+      outcome.moving = outcome.moving | moving;
     }
   }
   return outcome;
@@ -105,11 +107,20 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& intact, const W
 }
 
 Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const WaterView& old,
-                                 const Water& next, const Window& panel, const Window& counted,
+                                 const Water& next, const Window& whole, const Window& counted,
                                  kernel::Cells cells, const Nodes& nodes) const {
+  const Window near = kernel::with_far_sides(whole);
+  if (!ground.has_mask_in(near)) ground.masks = {};  // so that the forcing need not look again
+  const bool has_pipes = structures_.pipes.end_in(near);
+  const Window panel = ground.masks.data || has_pipes
+                           ? whole
+                           : whole & (kernel::moving_columns(old, whole.grown(1), least_depth()) |
+                                      forcing_.stirred_in(terms, near))
+                                         .grown(1);
+  for (const Window& part : whole.around(panel)) kernel::keep_still(old, next, part);
+  if (panel.empty()) return {};
+
   const Window sides = kernel::with_far_sides(panel);
-  if (!ground.has_mask_in(sides)) ground.masks = {};  // so that the forcing need not look again
-  const bool has_pipes = structures_.pipes.end_in(sides);
   const Forced forced = room_for(sides, old.depth, has_pipes || forcing_.feeds(terms, sides),
                                  terms.weather != nullptr);
   const float overdraft = kernel::move_water(terms.step, old, forced.depth, panel);
@@ -119,20 +130,22 @@ Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const Wa
   }
   for (const Window& part : (sides & problem_.grid()).around(counted))
     forcing_.apply(terms, ground, old, forced, part);
-  const Volumes moved = forcing_.apply(terms, ground, old, forced, counted);
+  const Volumes moved = forcing_.apply(terms, ground, old, forced, counted & sides);
   if (terms.weather) kernel::find_kicks(terms.step, *terms.weather, old, forced, panel);
   const float speed = kernel::step_faces(terms.step, ground, old, forced, next, panel, cells);
   structures_.levees.spill(terms.tick, terms.step, ground, nodes, old, forced.depth, next, panel);
   forcing_.still_held_faces(ground, next, panel);
-  return {{speed, overdraft}, moved};
+  return {{speed, overdraft}, moved, panel};
+}
+
+// A film that is too thin to flow still soaks away.
+float Model::least_depth() const {
+  const float dry = problem_.dry_depth;
+  return problem_.has_infiltration() ? std::min(static_cast<float>(scheme::kGrain), dry) : dry;
 }
 
 bool Model::rests(const GroundView& ground, const WaterView& water, const Window& box) const {
-  // A film that is too thin to flow still soaks away.
-  const float least =
-      problem_.has_infiltration() ? static_cast<float>(scheme::kGrain) : problem_.dry_depth;
-  return kernel::is_still(water, box, std::min(least, problem_.dry_depth)) &&
-         !ground.has_mask_in(box);
+  return kernel::moving_columns(water, box, least_depth()).empty() && !ground.has_mask_in(box);
 }
 
 std::vector<Window> Model::stirred(std::span<const Terms> steps) const {

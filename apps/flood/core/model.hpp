@@ -22,6 +22,7 @@ class Model {
   struct Outcome {
     Survey found;   // in the box
     Volumes moved;  // in `counted`
+    Window moving;  // the rest of the box was dry, and is as it was
   };
 
   // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the
@@ -44,6 +45,7 @@ class Model {
   Outcome step_panel(const Terms& terms, GroundView ground, const WaterView& old, const Water& next,
                      const Window& panel, const Window& counted, kernel::Cells cells,
                      const Nodes& nodes) const;
+  float least_depth() const;
 
   const Problem& problem_;
   Forcing forcing_;

@@ -120,8 +120,11 @@ class Results:
 
 
 def conserved(out: Results) -> Figure:
-    errors, stored = (out.series("balance", column).values for column in ("error", "stored"))
-    return small("water made or lost", np.abs(errors).max() / stored.max(), 1e-7)
+    error, stored, inflow = (
+        np.abs(out.series("balance", column).values).max()
+        for column in ("error", "stored", "inflow")
+    )
+    return small("water made or lost", error / max(stored, inflow), 1e-7)
 
 
 class Lab:

@@ -22,6 +22,8 @@ A flow that has lasted a round trip has shown that its pond is large. A culvert 
 
 **One cell chokes a wide mouth.** Our first culvert had one cell at each end. On cells of 1 m, one of 8 m passed 9.4 of 11.9 m³/s, with no sign of trouble. As eight strands side by side it passes 11.7 to 11.8.
 
+**A short culvert missed its levee.** A cell lies on the side of its centre, so an end near the line could land across it, and the polder silently never drained. Ends now keep their side.
+
 Gauges and inflows stay off the network. They have no state and no distant end, and already act inside an advance. As nodes they would gain nothing, and saved forecasts would need a migration.
 
 ## Levees
@@ -46,7 +48,7 @@ so the water must also be 0.1 m deep. Gaps in a line pass 99.6% of the critical 
 ## Trials
 
 Sixty random coasts had three levees, four culverts, two pumps, three breaches, wind and open edges, on cells of 1 to 200 m, and about half had deep holes. Two were refused for a breach that lowered nothing.
-The other 58 had the serial program's bits, and lost at most 1.4e-8 of their water. Eight long levees and 100 pumps made a million cells 4 to 10% slower.
+The other 58 had the serial program's bits, and lost at most 1.4e-8 of their water. Of 40 wider ones on three to six machines, three were refused alike, and the rest had those bits too. Eight long levees and 100 pumps made a million cells 4 to 10% slower.
 
 Of 158 variants of a mast's table and of levees as CSV and GeoJSON, none was misread. One was refused without cause, for a line of spaces.
 The rule that spots marks for missing data would have refused 999 hPa and 9.9 m/s, so those no longer count as marks.

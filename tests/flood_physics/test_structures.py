@@ -316,3 +316,18 @@ def test_a_barrier_shuts_a_surge_out_of_its_bay(lab):
     )
     _, shut, _, reopened = out.gauge("bay").values - 100
     check([small("shut", abs(shut), 1e-4), near("open again", reopened, 1, 0.03), conserved(out)])
+
+
+@pytest.mark.parametrize("x, y", [(101, 25), (104.5, 31), (105, 25), (109, 25)])
+def test_a_culvert_shorter_than_a_cell_passes_under_its_levee(lab, x, y):
+    grid = Grid(20, 5, 10)
+    out = lab.run(
+        grid,
+        terrain=0 * grid.x,
+        manning=0.03,
+        duration=4000,
+        level=[{"edge": "west", "level": 2}],
+        levee=[{"points": [[x, 60], [x, -10]], "crest": 9}],
+        culvert=[BOX | {"from": [x - 3, 25], "to": [x + 3, y]}],
+    )
+    check([near("depth behind it", out.depth[2, -1], 2, 0.03)])

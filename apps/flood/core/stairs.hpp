@@ -6,12 +6,6 @@
 
 namespace flood {
 
-// A cell's centre is at its index plus a half.
-struct GridPoint {
-  double row = 0;
-  double column = 0;
-};
-
 // Calls `visit(face, share of the way)` for the faces that part the centres on a line's left from
 // those on its right. They join the corners nearest to its ends, so the stairs of lines that meet
 // leave no gap. Flow to the left is positive.

@@ -12,6 +12,12 @@
 
 namespace flood {
 
+// A cell's centre is at its index plus a half.
+struct GridPoint {
+  double row = 0;
+  double column = 0;
+};
+
 // The east or the south face of a cell.
 struct CellFace {
   Index row = 0;
@@ -37,6 +43,7 @@ struct Levee {
   std::vector<Crest> crests;
   float coefficient = 1.705F;  // the free flow in m2/s for a head of 1 m, here of a broad crest
   std::optional<Series> gate;  // if set, the height of all its crests
+  std::vector<std::array<GridPoint, 2>> drawn;  // the segments that its crests stand for
 };
 
 struct Pump {

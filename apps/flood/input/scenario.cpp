@@ -173,13 +173,13 @@ class Reader {
          {"from", "to", "diameter", "width", "height", "length", "invert", "flap", "loss",
           "manning", "name"},
          [&](const Section& section) {
-           add_pipe(read_culvert(section, terrain()), section, "culvert");
+           add_pipe(read_culvert(section, terrain(), problem_), section, "culvert");
          });
     each("pump",
          {"from", "to", "discharge", "start_level", "stop_level", "width", "factor", "offset",
           "name"},
          [&](const Section& section) {
-           add_pipe(read_pump(section, terrain(), feeds()), section, "pump");
+           add_pipe(read_pump(section, terrain(), problem_, feeds()), section, "pump");
          });
     each("breach", {"box", "start", "level", "duration", "bottom", "name"},
          [&](const Section& section) {

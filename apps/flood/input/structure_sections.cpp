@@ -7,6 +7,7 @@
 #include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/refuse.hpp"
+#include "input/route.hpp"
 
 namespace flood {
 namespace {
@@ -34,6 +35,7 @@ void add_crests(const CrestLine& line, std::size_t end, const Terrain& terrain, 
   const double down = to.row - from.row;
   const double across = to.column - from.column;
   const double length = std::sqrt(down * down + across * across);
+  levee.drawn.push_back({from, to});
   walk_stair(from, to, [&](const CellFace& face, double share) {
     if ((face.both_cells() & grid) != face.both_cells()) return;
     const double crest = line.crests[end - 1] + share * (line.crests[end] - line.crests[end - 1]);
@@ -41,54 +43,6 @@ void add_crests(const CrestLine& line, std::size_t end, const Terrain& terrain, 
                             static_cast<float>(std::abs(face.is_south ? across : down) / length)});
   });
 }
-
-// The way from a section's `from` to its `to`.
-class Route {
- public:
-  Route(const Section& section, const Terrain& terrain)
-      : grid_(terrain.grid()),
-        cell_size_(terrain.placement().cell_width * terrain.placement().metres_per_unit),
-        from_(grid_point(section, "from", terrain)),
-        to_(grid_point(section, "to", terrain)) {
-    if (beside(from_, 0).cell() != beside(to_, 0).cell()) return;
-    refuse(section.place("to"),
-           "from and to lie in one cell, so no water would move. Put them at least {:.6g} apart.",
-           terrain.placement().cell_width);
-  }
-
-  double length() const { return cells() * cell_size_; }
-
-  // Side by side, since one cell cannot pass the flow of a wider mouth.
-  std::vector<Pipe::Strand> strands(double width) const {
-    std::vector<Pipe::Strand> all(
-        static_cast<std::size_t>(std::max(width / cell_size_ + 0.25, 1.0)));
-    double aside = -0.5 * static_cast<double>(all.size() - 1);
-    for (Pipe::Strand& strand : all) {
-      strand = {beside(from_, aside / cells()), beside(to_, aside / cells())};
-      ++aside;
-    }
-    return all;
-  }
-
- private:
-  double down() const { return to_.row - from_.row; }
-  double across() const { return to_.column - from_.column; }
-  double cells() const { return std::sqrt(down() * down() + across() * across()); }
-
-  // By this share of the length.
-  Pipe::End beside(const GridPoint& point, double share) const {
-    const auto within = [](double place, Index count) {
-      return std::clamp<Index>(static_cast<Index>(place), 0, count - 1);
-    };
-    return {within(point.row + share * across(), grid_.bottom),
-            within(point.column - share * down(), grid_.right)};
-  }
-
-  Window grid_;
-  double cell_size_;
-  GridPoint from_;
-  GridPoint to_;
-};
 
 double seconds_into_run(const Section& section, std::string_view key, const Section& top,
                         std::optional<Instant> start) {
@@ -144,8 +98,8 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
   return levee;
 }
 
-Pipe read_culvert(const Section& section, const Terrain& terrain) {
-  const Route route(section, terrain);
+Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem& problem) {
+  const Route route(section, terrain, problem);
   for (const char* key : {"width", "height"}) section.require_at_most_one("diameter", key);
   Culvert culvert{.is_round = !section.has("width") && !section.has("height"),
                   .has_flap = section.flag("flap", false)};
@@ -166,8 +120,9 @@ Pipe read_culvert(const Section& section, const Terrain& terrain) {
   return {.strands = route.strands(culvert.width), .kind = culvert};
 }
 
-Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds) {
-  const Route route(section, terrain);
+Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,
+               FeedReader& feeds) {
+  const Route route(section, terrain, problem);
   Pump pump{feeds.series(section, kDischarge, Adjustment::of(section))};
   if (section.has("start_level") || section.has("stop_level")) {
     pump.levels = {level_at(section, "start_level", terrain),

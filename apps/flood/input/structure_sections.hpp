@@ -8,8 +8,10 @@ namespace flood {
 
 Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
                  Fingerprint& fingerprint);
-Pipe read_culvert(const Section& section, const Terrain& terrain);
-Pipe read_pump(const Section& section, const Terrain& terrain, FeedReader& feeds);
+// For these two, the problem must have its levees.
+Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem& problem);
+Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,
+               FeedReader& feeds);
 Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
                    std::optional<Instant> start);
 

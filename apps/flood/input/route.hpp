@@ -1,0 +1,28 @@
+#pragma once
+
+#include "input/section.hpp"
+#include "input/terrain.hpp"
+
+namespace flood {
+
+// The way of a pump or a culvert, from a section's `from` to its `to`.
+class Route {
+ public:
+  // The problem must have its levees, and outlive it. Throws InputError.
+  Route(const Section& section, const Terrain& terrain, const Problem& problem);
+
+  double length() const { return cells_ * problem_.cell_size; }
+
+  // Side by side, since one cell cannot pass the flow of a wider mouth.
+  std::vector<Pipe::Strand> strands(double width) const;
+
+ private:
+  Pipe::End end_at(GridPoint point, double cells_aside) const;
+
+  const Problem& problem_;
+  GridPoint from_;
+  GridPoint to_;
+  double cells_;
+};
+
+}  // namespace flood

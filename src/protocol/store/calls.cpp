@@ -11,7 +11,10 @@ namespace {
 // The wait doubles with each attempt, so a store gets fewer calls the slower it is.
 constexpr Duration kLeastPatience = 100ms;
 constexpr Duration kMostPatience = 1s;
-constexpr Duration kPatiencePerByte = 500ns;  // a large call is slow without being lost
+
+// A large call is slow without being lost, and each repeat of it goes through the store's log.
+constexpr Duration kPatiencePerByte = 8us;
+constexpr Duration kMostPatienceForSize = 3s;
 
 // A call that is not repeated may be outdated.
 constexpr Duration kWantedFor = 5s;
@@ -128,7 +131,9 @@ std::vector<Calls::Attempt> Calls::take_due(const Ways& ways) {
     tried.push_back(*way);
     attempts.push_back({*way, {id, pending.request}, last});
     pending.patience = std::clamp(2 * pending.patience, kLeastPatience, kMostPatience);
-    pending.due = now_ + pending.patience + kPatiencePerByte * size_of(attempts.back().call);
+    pending.due =
+        now_ + pending.patience +
+        std::min<Duration>(kPatiencePerByte * size_of(attempts.back().call), kMostPatienceForSize);
   }
   return attempts;
 }

@@ -11,12 +11,13 @@ namespace {
 constexpr Duration kForgotten = 2 * kFollowEvery + 1s;
 
 // A machine follows three others. They all send it small news, so that a crash delays none. Of
-// large news they only give notice, and it asks one of them.
+// large news they only give notice, and it asks one of them. An envoy has only one keeper.
 constexpr std::size_t kSmallNewsBytes = 16 << 10;
+constexpr std::size_t kKeepersNewsBytes = 256 << 10;
 constexpr std::size_t kLargeNewsBytes = 1 << 20;
 
 // While keys change all the time, each follower is told the less often the more of them there are.
-constexpr Duration kRestForEachLetter = 2ms;
+constexpr Duration kRestForEachLetter = 5ms;
 
 }  // namespace
 
@@ -39,8 +40,10 @@ void Followers::tell(const Standing& standing, const std::vector<std::string>& k
     if (!is_due && wish == Follow::Wish::kNothing && standing == follower.told_standing) continue;
     if (is_due) pace_.spend(now_, kRestForEachLetter);
 
+    const bool is_only_source = standing.reach == Reach::kKeeper && heard >= follower.told;
+    const std::size_t most_unasked = is_only_source ? kKeepersNewsBytes : kSmallNewsBytes;
     const bool is_notice =
-        wish != Follow::Wish::kLargeNews && watched_.has_more_than(kSmallNewsBytes, heard);
+        wish != Follow::Wish::kLargeNews && watched_.has_more_than(most_unasked, heard);
     News& news =
         outbox[address].news.emplace(watched_.since(heard, is_notice ? 0 : kLargeNewsBytes));
     news.standing = follower.told_standing = standing;

@@ -16,6 +16,7 @@ class Followers {
   void tell(const Standing& standing, const std::vector<std::string>& keepers, Outbox& outbox);
 
   bool empty() const { return followers_.empty(); }
+  std::size_t size() const { return followers_.size(); }
   bool have_heard_all() const;
   Time next_turn() const;  // while they have not
 
@@ -31,7 +32,7 @@ class Followers {
   const Time& now_;
   const WatchedKeys& watched_;
   std::map<std::string, Follower> followers_;
-  Pace pace_{std::chrono::seconds(1)};
+  Pace pace_{std::chrono::seconds(2)};
 };
 
 }  // namespace polder::store

@@ -11,7 +11,7 @@ constexpr Duration kLeastGapOfRepeats = 500ms;
 
 }  // namespace
 
-Values Notices::take_batch() {
+Values Notices::take_batch(Duration rest_after_it) {
   Values batch;
   if (now_ < pace_.next()) return batch;
   for (std::size_t bytes = 0; bytes < kEnoughBytes && !waiting_.empty();) {
@@ -20,7 +20,7 @@ Values Notices::take_batch() {
     bytes += next.key().size() + next.mapped().size();
     batch.insert(std::move(next));
   }
-  if (!batch.empty()) pace_.spend(now_, kRestAfterABatch);
+  if (!batch.empty()) pace_.spend(now_, rest_after_it);
   return batch;
 }
 
@@ -30,7 +30,7 @@ Values Notices::take_batch_to_pass_on() {
   for (const auto& [key, time] : passed_on_) {
     if (now_ < time + kLeastGapOfRepeats) waiting_.erase(key);
   }
-  Values batch = take_batch();
+  Values batch = take_batch(kRestAfterABatch);
   bool has_a_repeat = false;
   for (const auto& [key, value] : batch)
     has_a_repeat |= !passed_on_.insert_or_assign(key, now_).second;

@@ -16,7 +16,7 @@ class Notices {
   bool empty() const { return waiting_.empty(); }
 
   // Both may be empty. The second leaves out what has just been passed on.
-  Values take_batch();
+  Values take_batch(Duration rest_after_it);
   Values take_batch_to_pass_on();
 
   // Grows whenever a key is passed on again, so that it can go another way.

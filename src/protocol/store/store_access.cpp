@@ -12,7 +12,8 @@ namespace {
 const std::string kOwnMember;  // as a way
 
 constexpr Duration kTurnWithCalls = 25ms;
-constexpr Duration kLongestDelay = 100ms;  // of a turn, unless this machine was paused
+constexpr Duration kLongestDelay = 100ms;       // of a turn, unless this machine was paused
+constexpr Duration kRestForEachFollower = 3ms;  // between a keeper's batches of notices
 constexpr Duration kLongestWaitForABatch = 2s;
 constexpr Duration kLostAfter = 2s;  // longer than an election
 
@@ -178,17 +179,18 @@ void StoreAccess::pass_on_notices() {
   const std::vector<std::string> ways =
       uplinks_.ways(std::max(uplinks_.best_reach(), Reach::kEnvoy));
   if (ways.empty()) return;
+  const std::size_t repeats = notices_.repeats();
   Values batch = notices_.take_batch_to_pass_on();
   if (batch.empty()) return;
   const std::string& way = ways[notices_.repeats() % ways.size()];
   outbox_[way].notices = std::move(batch);
-  uplinks_.doubt(way);
+  if (notices_.repeats() > repeats) uplinks_.doubt(ways[repeats % ways.size()]);
 }
 
 // A batch is refused if another keeper has stored one of its keys, which this one is about to hear.
 void StoreAccess::store_notices() {
   if (now_ < stores_notices_until_) return;
-  Transaction transaction{.put = notices_.take_batch()};
+  Transaction transaction{.put = notices_.take_batch(kRestForEachFollower * followers_.size())};
   if (transaction.put.empty()) return;
   for (const auto& [key, value] : transaction.put) transaction.expect[key] = 0;
   stores_notices_until_ = now_ + kLongestWaitForABatch;

@@ -23,6 +23,7 @@ const std::string kWritten = "written/";
 constexpr Duration kDoublingTime = 5ms;
 constexpr std::size_t kSmallBatch = 512;  // records and parts. That time is for each so many
 constexpr Duration kRetry = 1s;
+constexpr int kDelaysInARest = 20;
 constexpr int kDelaysBeforeATakeover = 200;
 
 // etcd takes 1.5 MiB and 128 keys in one request.
@@ -86,6 +87,7 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
 void Publisher::add(const Ledger& news) {
   if (news.empty()) return;
   const bool was_idle = std::exchange(collects_until_, {}) || is_settled();
+  is_hurried_ = false;
   merge(unheard_, news);
   if (was_idle) send_after(wait_for_others());
 }
@@ -95,11 +97,15 @@ void Publisher::collect(const Ledger& news) {
     collects_until_ = Time::clock::now() + kRetry;
     send_after({});
   }
+  is_hurried_ = false;
   merge(unheard_, news);
 }
 
 void Publisher::hurry() {
-  if (std::exchange(collects_until_, {})) send_after({});
+  if (is_settled()) return;
+  const bool was_resting =
+      !std::exchange(is_hurried_, true) && notices_.empty() && Time::clock::now() < rests_until_;
+  if (std::exchange(collects_until_, {}) || was_resting) send_after({});
 }
 
 Duration Publisher::wait_for_others() {
@@ -174,7 +180,11 @@ void Publisher::send() {
   send_after(kRetry);
   const bool defers = Time::clock::now() < takes_over_;
   if (send_copies(defers)) return;
-  if (notices_.empty()) draw_up_notices(defers);
+  if (const Time now = Time::clock::now(); notices_.empty()) {
+    if (now < rests_until_ && !is_hurried_) return send_after(rests_until_ - now);
+    draw_up_notices(defers);
+    if (!notices_.empty()) rests_until_ = now + kDelaysInARest * longest_delay_;
+  }
   if (notices_.empty()) return;
   if (!written_) return store_.announce(notices_);
   store_.transact(*written_, [this, sent = written_](bool) {

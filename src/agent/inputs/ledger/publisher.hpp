@@ -81,7 +81,9 @@ class Publisher {
   Duration longest_delay_;
   std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
-  std::string signature_;  // ends each value from this machine
+  std::string signature_;    // ends each value from this machine
+  bool is_hurried_ = false;  // since the last news
+  Time rests_until_;         // after notices, unless it is hurried
   bool has_moved_ = false;
   std::optional<Time> collects_until_;
   std::map<std::uint64_t, Copy> copies_;  // by digest

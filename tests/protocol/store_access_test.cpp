@@ -97,6 +97,10 @@ class Envoys : public testing::Test {
     now_ += 1ms;
     for (const auto& [to, frame] : std::exchange(in_flight_, {})) {
       if (!machines_.contains(to)) continue;
+      if (is_held_up_(to)) {
+        in_flight_.emplace_back(to, frame);
+        continue;
+      }
       machines_[to].bytes_received += frame.header.size();
       machines_[to].access->receive(frame, now_);
     }
@@ -127,6 +131,7 @@ class Envoys : public testing::Test {
   std::map<Ticket, bool> tickets_;
   std::size_t calls_ = 0;
   bool loses_replies_ = false;
+  std::function<bool(int)> is_held_up_ = [](int) { return false; };  // a letter to that machine
 };
 
 TEST_F(Envoys, AloneSearchForTheStoreAndEachCallsOneKeeper) {
@@ -195,6 +200,24 @@ TEST_F(Envoys, FindThatTooFewKeepersAreLeftAlsoIfANewAgentHasTheAddressOfOne) {
   machines_[30].access =
       std::make_unique<StoreAccess>(StoreAccess::Options{MachineId{99}, "30"}, now_);
   EXPECT_LT(await([&] { return machines_[0].access->has_lost_keepers(); }), 3s);
+}
+
+TEST_F(Envoys, LinksThatTakeSecondsToWakeSendNoWholeBlockToTheKeepers) {
+  is_held_up_ = [&](int) { return now_ < Time{} + 3s; };
+  start();
+  EXPECT_FALSE(machines_[16].has_searched);
+}
+
+TEST_F(Envoys, KeepersThatAnswerLateAreNotGivenUp) {
+  start();
+  is_held_up_ = [&](int to) {
+    return to >= kFirstKeeper && (now_ - Time{}) % kFollowEvery != 1500ms;
+  };
+  run_for(6s);
+  machines_[0].peers.clear();
+  run_for(6s);
+  EXPECT_EQ(std::set(machines_[0].peers.lower_bound(kFirstKeeper), machines_[0].peers.end()),
+            std::set{29});
 }
 
 TEST_F(Envoys, MergeEqualListings) {

@@ -144,9 +144,12 @@ void Directory::take(const StoreEntry& entry, std::vector<ViewNews>& views) {
 
 std::vector<ViewNews> Directory::receive(const input::StoreListed& listing) {
   std::vector<ViewNews> views;
-  if (listing.prefix != asked_) return views;
-  asked_.reset();
-  asking_.release();
+  if (listing.prefix == asked_) {
+    asked_.reset();
+    asking_.release();
+  } else if (!listing.prefix.starts_with(keys::kPods)) {
+    return views;
+  }
   waiting_ = {};
   has_read_roll_ |= listing.prefix == keys::roll(context_.self.id, context_.seating.pods().count);
   for (const StoreEntry& entry : listing.entries) take(entry, views);
@@ -187,7 +190,15 @@ void Directory::think() {
   if (!is_enlisted_ || context_.now < context_.dazed_until) checking_seen_.release();
   if (!asked_ && doubts && is_spare() && checking_seen_.allows(context_.now, kCheckSeenEvery))
     asked_ = keys::seen(context_.self.id);
-  if (asked_ && asking_.allows(context_.now, kHeartbeat)) context_.emit(effect::ListStore{*asked_});
+  if (asked_ && asking_.allows(context_.now, kHeartbeat)) {
+    context_.emit(effect::ListStore{*asked_});
+    // A machine needs up to a dozen pods before it can take its seat.
+    for (const Pod pod : behind_) {
+      if (!followed_.at(pod).origin && !keys::pod(pod).starts_with(*asked_) &&
+          behind_.size() <= kMostSingleLookups)
+        context_.emit(effect::ListStore{keys::pod(pod)});
+    }
+  }
 
   const bool is_needed = needs_roll() || !behind_.empty();
   if (waiting_.held(context_.now, is_needed) > context_.settings.cut_off) {

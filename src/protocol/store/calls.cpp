@@ -132,7 +132,7 @@ std::vector<Calls::Attempt> Calls::take_due(const Ways& ways) {
     attempts.push_back({*way, {id, pending.request}, last});
     pending.patience = std::clamp(2 * pending.patience, kLeastPatience, kMostPatience);
     pending.due =
-        now_ + pending.patience +
+        now_ + std::max(pending.patience, 2 * ways.lag) +
         std::min<Duration>(kPatiencePerByte * size_of(attempts.back().call), kMostPatienceForSize);
   }
   return attempts;

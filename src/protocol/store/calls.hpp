@@ -17,6 +17,7 @@ class Calls {
   struct Ways {
     std::vector<std::string> for_own;
     std::vector<std::string> for_others;  // only to keepers, so that no call goes in a circle
+    Duration lag{};
   };
 
   struct Attempt {

@@ -36,8 +36,10 @@ void Followers::tell(const Standing& standing, const std::vector<std::string>& k
     const Revision heard = follower.said.heard;
     const Follow::Wish wish = std::exchange(follower.said.wish, Follow::Wish::kNothing);
     const bool is_due = is_rested && heard < watched_.heard() &&
-                        (heard >= follower.told || now_ - follower.told_at >= kRepeatAfter);
+                        (heard >= follower.told || now_ - follower.told_at >= follower.patience);
     if (!is_due && wish == Follow::Wish::kNothing && standing == follower.told_standing) continue;
+    follower.patience =
+        heard >= follower.told ? kRepeatAfter : std::min(2 * follower.patience, kFollowEvery);
     if (is_due) pace_.spend(now_, kRestForEachLetter);
 
     const bool is_only_source = standing.reach == Reach::kKeeper && heard >= follower.told;

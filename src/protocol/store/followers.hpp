@@ -27,6 +27,7 @@ class Followers {
     Revision told{};
     Standing told_standing;
     Time told_at;
+    Duration patience{};  // until it is told again
   };
 
   const Time& now_;

@@ -158,7 +158,8 @@ bool StoreAccess::has_lost_keepers() const {
 
 void StoreAccess::send_calls() {
   if (calls_.empty()) return;
-  Calls::Ways ways{uplinks_.ways(Reach::kEnvoy), uplinks_.ways(Reach::kKeeper)};
+  Calls::Ways ways{uplinks_.ways(Reach::kEnvoy), uplinks_.ways(Reach::kKeeper),
+                   has_own_member_ ? Duration() : uplinks_.lag()};
   if (has_own_member_) {
     ways.for_own.insert(ways.for_own.begin(), kOwnMember);
     ways.for_others = {kOwnMember};

@@ -11,8 +11,14 @@ constexpr Duration kSilence = 1s;
 // For a link that has carried nothing yet. Address caches and tunnels are slow to wake.
 constexpr Duration kFirstSilence = 3s;
 
-// Slow enough that cold links make few more envoys, each of which costs a keeper a link.
+// A keeper that answers late is busy. To give it up, or to ask it again, would make all three
+// busier.
+constexpr int kLagsInASilence = 4;
+constexpr Duration kMostLag = 2s;
+
+// At a start all links are cold at once, and each further envoy costs the keepers two more.
 constexpr Duration kNextEnvoyAfter = 400ms;
+constexpr Duration kNextEnvoyAtTheStart = 2s;
 
 constexpr Duration kFirstWaitForLargeNews = 500ms;
 constexpr Duration kLongestWaitForLargeNews = 4s;
@@ -51,8 +57,10 @@ void Uplinks::clear() {
 void Uplinks::hear(const std::string& from, const News& news) {
   const auto found = links_.find(from);
   if (found == links_.end()) return;
+  const std::optional<Time> since = found->second.unanswered_since;
   found->second = {.standing = news.standing,
                    .asked = found->second.asked,
+                   .lag = since ? std::min(now_ - *since, kMostLag) : found->second.lag,
                    .is_doubted = false,
                    .newest = news.newest,
                    .believed = news.after};
@@ -69,7 +77,8 @@ void Uplinks::doubt(const std::string& address) {
 }
 
 bool Uplinks::has_failed(const Link& link) const {
-  const Duration limit = link.standing ? kSilence : kFirstSilence;
+  const Duration limit =
+      link.standing ? std::max(kSilence, kLagsInASilence * link.lag) : kFirstSilence;
   return link.is_refused || (link.unanswered_since && now_ - *link.unanswered_since > limit);
 }
 
@@ -103,7 +112,7 @@ std::size_t Uplinks::count_lost_keepers() const {
 
 // An envoy that answers is enough, even if the store behind it does not. Or the whole fleet would
 // call on keepers that are in trouble already.
-void Uplinks::find_envoys() {
+void Uplinks::find_envoys(bool has_joined) {
   bool are_all_refused = true;
   for (std::size_t place = 0; place < std::min(envoys_, place_); ++place) {
     const Link& link = links_[block_[place]];
@@ -114,7 +123,8 @@ void Uplinks::find_envoys() {
     return;
   }
   const bool is_needed = envoys_ <= place_ && best_reach() == Reach::kNone;
-  if (unheard_.held(now_, is_needed) < kNextEnvoyAfter && !(is_needed && are_all_refused)) return;
+  const Duration wait = has_joined ? kNextEnvoyAfter : kNextEnvoyAtTheStart;
+  if (unheard_.held(now_, is_needed) < wait && !(is_needed && are_all_refused)) return;
   ++envoys_;
   unheard_ = {};
 }
@@ -133,7 +143,7 @@ void Uplinks::add_keepers(std::set<std::string>& wanted, bool has_joined) {
 }
 
 void Uplinks::choose(bool is_followed, bool has_joined, Outbox& outbox) {
-  find_envoys();
+  find_envoys(has_joined);
   is_envoy_ = is_followed || place_ < envoys_;
   std::set<std::string> wanted;
   for (std::size_t place = 0; place < std::min(envoys_, block_.size()); ++place) {
@@ -159,7 +169,11 @@ void Uplinks::keep_in_touch(Revision heard, Outbox& outbox) {
   const bool is_beat = now_ >= next_beat_;
   if (is_beat) next_beat_ = now_ + kFollowEvery;
   for (auto& [address, link] : links_) {
-    const bool is_rested = !link.asked || now_ - *link.asked >= kRepeatAfter;
+    const Duration unanswered = now_ - link.unanswered_since.value_or(now_);
+    const Duration rest = std::max({kRepeatAfter, 2 * link.lag, unanswered / 2});
+    const bool is_rested =
+        !link.asked ||
+        now_ - *link.asked >= (link.standing && !link.is_refused ? rest : kRepeatAfter);
     if (is_beat || (is_rested && (link.is_doubted || link.unanswered_since))) {
       outbox[address].follow = {heard, Follow::Wish::kAnswer};
       link.asked = now_;
@@ -197,6 +211,15 @@ Time Uplinks::next_turn(Revision heard) const {
     return link.unanswered_since || link.is_doubted || link.newest > heard;
   });
   return is_waiting ? std::min(next_beat_, now_ + kRepeatAfter / 2) : next_beat_;
+}
+
+Duration Uplinks::lag() const {
+  const Reach best = best_reach();
+  Duration least = kMostLag;
+  for (const auto& [address, link] : links_) {
+    if (reach_of(link) == best) least = std::min(least, link.lag);
+  }
+  return least;
 }
 
 std::vector<std::string> Uplinks::ways(Reach least) const {

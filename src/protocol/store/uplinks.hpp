@@ -48,12 +48,14 @@ class Uplinks {
 
   // Those with at least that reach, the most promising first.
   std::vector<std::string> ways(Reach least) const;
+  Duration lag() const;  // the least of the best ways
 
  private:
   struct Link {
     std::optional<Standing> standing;  // once it has answered
     std::optional<Time> unanswered_since;
     std::optional<Time> asked;
+    Duration lag{};  // of its last answer
     bool is_refused = false;
     bool is_doubted = true;
     Revision newest{};    // that it has
@@ -63,7 +65,7 @@ class Uplinks {
   bool has_failed(const Link& link) const;
   bool answers(const Link& link) const { return link.standing && !has_failed(link); }
   Reach reach_of(const Link& link) const;
-  void find_envoys();
+  void find_envoys(bool has_joined);
   void add_keepers(std::set<std::string>& wanted, bool has_joined);
   void ask_for_large_news(Revision heard, Outbox& outbox);
 

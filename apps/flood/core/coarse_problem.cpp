@@ -95,7 +95,8 @@ class Coarsener {
   void take_structures() {
     // The faces on the lines between the patches' middles make a wall with no gap.
     for (const Levee& levee : fine_.levees) {
-      Levee coarse{levee.name, {}, levee.coefficient};
+      Levee coarse = levee;
+      coarse.crests.clear();
       for (Crest crest : levee.crests) {
         CellFace& face = crest.face;
         const Index row = middle_before(face.row, fine_.rows);

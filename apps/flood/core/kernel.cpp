@@ -111,6 +111,8 @@ struct VectorSet {
   bool operator==(const VectorSet&) const = default;
 };
 
+constexpr std::uint64_t kAllLanes = (1 << kLanes) - 1;
+
 // A sweep takes so many columns at once.
 constexpr Index kSweepColumns = std::min(kMostColumns, 62 * kLanes);
 
@@ -289,7 +291,7 @@ class Sweep {
       const std::uint64_t wet = lane_bits(depth >= step.dry_depth);
       if constexpr (!kHasStrides) {
         due.add(at, wet);
-        if (wet != (1 << kLanes) - 1) keep(none);
+        if (wet != kAllLanes) keep(none);
       } else if (wet == 0 && !any(bits(x.first.flow) | bits(x.second.flow) | bits(y.first.flow) |
                                   bits(y.second.flow))) {
         CellRow::put(0.0F, urgencies, at);
@@ -297,8 +299,9 @@ class Sweep {
       } else {
         const Lanes urgency = urgency_of(step, depth, x, y);
         CellRow::put(urgency, urgencies, at);
-        due.add(at, lane_bits(urgency >= step.due_urgency));
-        keep([&](Lanes values) HWY_ATTR { return values.values; });
+        const std::uint64_t urgent = lane_bits(urgency >= step.due_urgency);
+        due.add(at, urgent);
+        if (urgent != kAllLanes) keep([&](Lanes values) HWY_ATTR { return values.values; });
       }
     });
     return due;

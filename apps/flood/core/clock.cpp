@@ -42,7 +42,7 @@ double given_step(const Problem& problem, std::size_t report, double from) {
 constexpr Index kLeastPeriod = 32;
 constexpr Index kMostPeriod = 1024;
 constexpr Index kPeriodGrowth = 4;
-constexpr Index kWaryGrowth = 2;      // once any period has been taken back
+constexpr Index kWaryGrowth = 2;      // after a retake, or where deep water may hide a rise
 constexpr double kMostChange = 0.05;  // of the pace, that one period should see
 
 // Only a review can begin short steps, which such water is likely to need.
@@ -206,13 +206,14 @@ bool Clock::review(const Problem& problem, const Survey& found, const Soundings&
     doubted_until_ = now_.time;
     now_ = start_;
     // An unstable step exaggerates the need, and an overdraft does not show it.
-    begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
+    const double least = found.overdraft > 0 ? 1.25 : 1.1;
+    begin_period(std::clamp(needed, least * pace, 2 * pace), period_steps_ / kPeriodGrowth);
     return false;
   }
   // The need is expected to change by as much in each step as it just has.
   const double change = (needed - needed_pace_) / static_cast<double>(period_steps_);
   const double rise = std::max(change, 0.0);
-  const Index growth = steps_taken_back_ > 0 ? kWaryGrowth : kPeriodGrowth;
+  const Index growth = steps_taken_back_ > 0 || common_depth_ > 0 ? kWaryGrowth : kPeriodGrowth;
   Index steps = std::min(growth * period_steps_, kMostPeriod);
   while (steps > kLeastPeriod &&
          std::abs(change) * static_cast<double>(steps) > kMostChange * needed)

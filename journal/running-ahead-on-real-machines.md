@@ -53,3 +53,7 @@ The useful share was 68% against 57%, and the bytes 333 MB against 300. But a ce
 `b32ec733` rearranged with no loss on a Xeon or on an EPYC with AVX2. These machines are EPYCs of family 26, with AVX-512.
 
 The second question is still open. We ran `bench-roofline` there with its arguments missing, and had given the machines back before we read the output.
+
+## With the task graph and strides
+
+Questions for 52 machines with two cores: which setting of MPI is fastest with the new kernel, and what is our lead over it? What does a crash cost now? And does `coast` start and step as it does on one host?

@@ -37,3 +37,17 @@ The journal lists [the faults that were found and mended](simulator.md#what-it-f
 | `missed-duplicate` | a resent batch is taken as the next round's | 106 | a wrong read |
 | `stale-version` | reads get the version before | 148 | a wrong read |
 | `shared-domain` | two copies on one host | 20 | a save lacks a copy |
+
+## Pinned seeds no longer reach their bugs
+
+A seed keeps its number but not its schedule, once the simulated store or the faults draw otherwise. We undid six fixes at once: the pace of the record's marks, the turn round a broken relay,
+the stop's hold on lines in a replay, the wait for observed values that are coming, the halt for a peer that never replies, and the superstep's length after a lapsed read.
+None of the nine seeds that were pinned with those fixes failed. Nor did 1,200 new schedules that favoured broken and slow links, stops, hung disks, sick machines and crashes.
+
+So the older seeds in `tests/faults/test_open_schedules.py` are now ordinary schedules, and guard nothing in particular. Those bugs took tens of thousands of schedules to show, and a new seed would lapse in the same way.
+A script for one machine, as in `tests/protocol/machine_test.cpp`, would last. The other 16 seeds were not tried.
+
+## A cause log that only a spare has
+
+Seed 700991, with sick machines and crashes favoured, failed because a resume let the last run's lines stand. The check was wrong. The planner had found the whole cause log on a spare's disk, and the check counted only seated machines,
+since a spare may come after the plan. It now counts a spare if the plan knows of the lines and says that nothing may differ. Such a plan is then held to observing nothing afresh before them.

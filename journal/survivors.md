@@ -35,6 +35,8 @@ And the expected gap of 200 s outweighed the first seven crashes of a storm.
 
 ### The rule for survivors
 
+This was the first rule. [survivors-everywhere.md](survivors-everywhere.md) has the one that replaced it.
+
 Each seat decides by itself. If it has had no part in a round of its pod since the save, no mate's replay can need more of it than its log (`SeatWorkers::can_outlast_rollback_to`).
 Its workers are suspended from the new view until the first orders, and what they say is set aside. They go on if the view keeps their log of observed values, and otherwise start again.
 A survivor keeps its part of a torn line, which becomes whole when the replay gets there.

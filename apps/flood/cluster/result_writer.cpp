@@ -17,8 +17,12 @@ using polder::Step;
 constexpr int kMostSharedDrafts = 3;
 constexpr int kMostDrafts = 10;
 
-// Of one turn, which bounds the editor's memory and the logs.
-constexpr Index kMostTurnBytes = 64 << 20;
+// Of one turn, which bounds the editor's memory and the logs. Each turn has three boundaries of the
+// whole job, which take longer the more pods there are.
+Index turn_bytes(const polder::Job& job) {
+  constexpr Index kBytesOfAPod = 4 << 20;
+  return kBytesOfAPod * std::clamp(job.ranks() / job.pod().size(), 16, 64);
+}
 
 // Those that are not absent. All workers that hold cells have the same.
 std::vector<FinalCells::Values FinalCells::*> planes_of(const FinalCells& cells) {
@@ -202,7 +206,7 @@ class ResultWriter::Writing {
     plan.turns.assign(count, -1);
     for (const std::size_t block : scattered(count)) {
       if (owners_.owner(static_cast<Index>(block)) == kEditor) continue;
-      plan.turns[block] = static_cast<std::int32_t>(sent / kMostTurnBytes);
+      plan.turns[block] = static_cast<std::int32_t>(sent / turn_bytes(job_));
       sent += plan.labels[block].body_size;
     }
     return plan;

@@ -34,11 +34,6 @@ struct Soundings {
 struct Evidence {
   Survey survey;     // of all its steps
   Soundings depths;  // after the last
-
-  void operator+=(const Evidence& other) {
-    survey = survey | other.survey;
-    depths += other.depths;
-  }
 };
 
 // Of still water. Only a step finds the currents.

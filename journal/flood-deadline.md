@@ -26,6 +26,15 @@ The third row was the best fit to eight small runs, and then missed by -28% to +
 It also matches how the model works: a dry cell within a leg's reach of water is stepped, but cheaply. On three new inputs of 47 to 68 s it gave +16%, +6% and +19% at a tenth,
 and at most 7% from a quarter on. Test 8A stays poor, with -28% at 30%: it has a jet from one cell that no patch can show.
 
+Strides then made shallow water cheaper, so the weight of any cell went from 0.13 to 0.2. At a tenth, under `polder run`:
+
+| | coast | storm-surge at 12.5 m | river-town at 2.2 m | Carlisle at 5 m | 8A at 1 m |
+|---|---|---|---|---|---|
+| 0.13 | -2% | +14% | +16% | +37% | -23% |
+| 0.2 | +33% | -3% | -13% | +32% | +1% |
+
+The work of `coast` is even, so its two figures show the noise of two seconds of pace on a busy host. Carlisle misses the aim of 20% with every weight, and is within 5% from a quarter on.
+
 The pace is that of the later half of the run so far. With the last three quarters or more, the first step of a cloudburst stayed in it, and Test 8A was 80 to 100% off.
 
 Not built: fitting the weights during the run, since steps and wet cells rise together early on. And a rehearsal on rank 0's own thread, for which every machine would wait.

@@ -69,7 +69,7 @@ Workload::Workload(const Problem& problem, const Rehearsal& rehearsal, int cores
     : span_seconds_(static_cast<float>((problem.duration - problem.start_time) / kSpans)) {
   // All in steps of a wet cell.
   constexpr double kOfACellNearWater = 0.3;
-  constexpr double kOfAnyCell = 0.13;
+  constexpr double kOfAnyCell = 0.2;
   constexpr double kOfAnyCore = 500;
   constexpr double kOfACellsResults = 30;
   const auto cells = static_cast<double>(problem.grid().size());

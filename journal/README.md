@@ -122,6 +122,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Local time steps for deep water](flood-local-steps.md)
 - [Loading a forecast, and writing its results](flood-loading.md)
 - [Gauges and results reach rank 0 through the pods](flood-gathering.md)
+- [Starting a forecast on many machines](flood-start.md)
 
 ## Testing
 

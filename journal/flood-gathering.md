@@ -26,7 +26,7 @@ Only the last was built, as `EditorMail`. Between its two supersteps the values 
 | the digest | 8 bytes for each worker, on every worker | one `sum` |
 | supersteps without a shared folder | one for each machine, or more | three for each 64 MiB |
 
-These are counts from the code. A test on 36 workers bounds rank 0's senders. Nothing was timed on many machines.
+These are counts from the code. A test on 36 workers bounds rank 0's senders. [A later entry](flood-start.md#results-without-a-shared-folder) has times on many machines.
 
 ## What is left
 

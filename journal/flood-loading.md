@@ -95,10 +95,15 @@ to skip them later. We reckoned that at 3% of a run, and a mistake in it would g
 - The first tiles counted rain beside the box in the balance, although the depths were right: `add_rain` sums whole vectors. Our new test had aligned boxes. Two older ones caught it.
 - A hot start opened its layers at their first use, with no lock, and crashed on 41 million cells. No test had seen it, as their grids were one thread's part. UDUNITS needed a lock too, which we found by reading.
 
+## A hot start, and the first period
+
+A hot start read its depths twice and its bed three times, in parts of half a chunk. It now fits the faces from memory in a second pass. One step of 41 million cells with all results went from 7.4 and 7.6 s to 5.1 and 5.0 s, with the same digest.
+
+Only a review can begin local steps, so a deep sea first took 32 steps of a fifth the length. Its first period now has 4, which took `coast` from 654 steps to 633.
+
 ## What is left
 
-- Frames and results do not overlap with steps. The first survey, peaks and report of the initial water use one thread.
-- A hot start of 41 million cells takes 8.4 s on three busy cores. Parts of 256 rows decode its chunks of 512 more than once, and it reads the bed three times.
-- Every worker still reads a few foreign tiles: four samples for the datum, one for each open edge, box and `[[line]]`, and some to see that there is ground.
-- Rank 0 checks a live grid of rain over the whole terrain.
-- Under `polder run` the same work takes 2 s more. A profile shows no single cause.
+[Starting on many machines](flood-start.md) has the later work.
+
+- The first peaks and report of the initial water use one thread. A hot start reads the bed twice.
+- Every worker that reads the scenario still reads a few foreign cells: four samples for the datum, one for each open edge and box, and a block for each `[[line]]`.

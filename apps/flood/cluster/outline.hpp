@@ -1,6 +1,6 @@
 // Only one worker of a machine holds cells. The others lend it their cores, and need no more of the
 // scenario than it takes to go through the same loops. Reading it all would cost each of them 0.2 s
-// after every crash: see journal/flood-loading.md.
+// after every crash: see journal/flood-start.md.
 #pragma once
 
 #include "core/problem.hpp"

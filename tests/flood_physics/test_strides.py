@@ -35,3 +35,14 @@ def test_runoff_beside_a_deep_lake_is_as_with_every_step(tmp_path):
     flows = given.line("foot").values
     assert chosen.line("foot").values == pytest.approx(flows, abs=0.01 * flows.max())
     assert chosen.peak == pytest.approx(given.peak, rel=0.02, abs=2e-4)
+
+
+def test_a_trench_that_rings_as_local_steps_begin_does_not_overshoot(tmp_path):
+    grid, lab = Grid(50, 40, 100), Lab(tmp_path)
+    bed = -np.random.default_rng(1).uniform(2, 10, grid.x.shape) - 800 * (
+        abs(grid.x - grid.y) < 150
+    )
+    hump = 0.5 * np.exp(-((np.hypot(grid.x - 2000, grid.y - 2000) / 500) ** 2))
+    scenario = dict(terrain=bed, initial_depth=hump - bed, manning=0.002, duration=600)
+    chosen, given = lab.run(grid, **scenario), lab.run(grid, **scenario, time_step=0.7)
+    assert (chosen.peak - given.peak).max() < 0.05

@@ -57,9 +57,10 @@ constexpr double kShortStepsCost = 0.6;
 // They begin if they about halve the work. They go on for less, so that they do not come and go.
 constexpr double kWorkToBegin = 0.55;
 constexpr double kWorkToGoOn = 0.65;
-constexpr int kMostDeepPercent = 40;    // so most water takes the step that suits its waves
-constexpr float kMostDepthRatio = 250;  // which the most short steps can carry
-constexpr float kRoomToRise = 1.0625F;  // within a period
+constexpr double kMostDeepLengthening = 2;  // of the step, from one period to the next
+constexpr int kMostDeepPercent = 40;        // so most water takes the step that suits its waves
+constexpr float kMostDepthRatio = 250;      // which the most short steps can carry
+constexpr float kRoomToRise = 1.0625F;      // within a period
 
 // The steps a second that a guess takes for this water.
 double pace_for(const Problem& problem, const Survey& water) {
@@ -221,8 +222,12 @@ bool Clock::review(const Problem& problem, const Survey& found, const Soundings&
   needed_pace_ = now_.time < doubted_until_ ? needed : set_common_depth(problem, found, depths);
   // The deep water may have hidden a current.
   if (needed_pace_ < kWorkToGoOn * needed) steps = kLeastPeriod;
-  const double least = now_.time < doubted_until_ ? 1 / longest_step_ : 0;
+  // Its waves that are too quick for a far longer step must die down first, or they would
+  // overshoot.
+  const double gradual = common_depth_ > 0 ? 1 / (kMostDeepLengthening * longest_step_) : 0;
+  const double least = now_.time < doubted_until_ ? 1 / longest_step_ : gradual;
   begin_period(std::max(needed_pace_ + rise * static_cast<double>(steps), least), steps);
+  if (needed_pace_ < gradual) period_steps_ = kLeastPeriod / 2;
   return true;
 }
 

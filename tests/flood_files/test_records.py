@@ -51,6 +51,11 @@ def test_a_held_tide_has_known_levels_and_times(folder):
     assert list(warning.values()) == ["500", "low", "700.45", "700.800000", "800"]
 
 
+@pytest.mark.parametrize("gap", [None, 3600])
+def test_a_warning_level_needs_frequent_reports(folder, gap):
+    assert "Set gauge_every" in folder.refusal(gauge() + "warning_level = 1\n", gauge_every=gap)
+
+
 @pytest.mark.parametrize("turns", range(4))
 def test_a_gauge_in_a_steady_river_has_mannings_speed(folder, turns):
     slope, flow = 0.002, 0.5

@@ -28,6 +28,8 @@ namespace {
 constexpr double kMostReports = 1e6;
 constexpr double kMostFrames = 10'000;
 
+constexpr double kLongestGapForWarnings = 900;  // s
+
 constexpr float kMostArrivalDepth = 5;  // m. More is likely to be in centimetres
 
 toml::table parse(const std::filesystem::path& file) {
@@ -400,6 +402,12 @@ class Reader {
     sites_.push_back({section.place(), {cell}});
     if (section.has("warning_level")) {
       check_level(section.number("warning_level"), section.place("warning_level"));
+      if (!top_.has("gauge_every") || problem_.gauge_every > kLongestGapForWarnings) {
+        refuse(section.place("warning_level"),
+               "a warning_level is compared with the gauge's reports, so a peak between them would "
+               "be missed. Set gauge_every to {} or less.",
+               kLongestGapForWarnings);
+      }
       scenario_.warning_levels[problem_.gauges.size()] = section.number("warning_level");
     }
     return {name, cell.top, cell.left};

@@ -21,7 +21,9 @@ void Section::require_known(Keys known) const {
     mistakes.attempt([&] {
       refuse(place(key), "unknown key \"{}\". The keys of {} are {}.{}", key, name_,
              fmt::join(known, ", "),
-             name_.starts_with('[') ? " Keys of the whole scenario go above all sections." : "");
+             name_.starts_with('[') && place(key).starts_with(file_.string())
+                 ? " Keys of the whole scenario go above all sections."
+                 : "");
     });
   }
   mistakes.refuse_if_any();

@@ -256,6 +256,17 @@ TEST_F(SharedFolderTest, EachKindOfWriteAfterTheLookGetsItsNameBack) {
   expect_overtaken([&] { write(file_, "new"); }, "new");
 }
 
+TEST_F(CollectTest, AFileThatThereWasNoTimeToSealIsOpenEnded) {
+  write(there_ / "file", "unread");
+  results::Batch batch;
+  batch.add(fs::canonical(there_ / "file"), {{job_.run, {}, {1}}});
+  seal(batch, {}, Time::clock::now());
+  post_batch(manifest().inbox(), batch);
+  collect();
+  EXPECT_EQ(read_file(here_ / "file"), "unread");
+  EXPECT_TRUE(manifest().read().entries.at("file").place.is_open_ended);
+}
+
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
   on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };

@@ -28,3 +28,32 @@ That choice follows a clock, and a replay may choose otherwise. It is safe becau
 A late publication is made when the worker next waits or opens a loop. So a superstep that only computes for a long time is neither read nor copied meanwhile.
 
 A tile answers from the same kind of undo log that serves a `break`. After `overwrite` the old values are simply the other buffer.
+
+## Times
+
+`bench-heat` on 4,096² floats at `2x3`, on six protected machines that shared three cores of a busy host. Milliseconds a step, from runs in turn. An array takes one superstep of the job for each step,
+where the earlier figures had two. Forms that do the same had the same digest.
+
+| | | | | over the closed form |
+|---|---|---|---|---|
+| closed array | 5.85 | 6.15 | 6.71 | |
+| default array, in a copy of the program with no `gather` | 6.70 | 7.35 | 7.94 | 1.15 to 1.20 |
+| default array, unread at run time; with 100 reads and adds | 66.7; 87.9 | | | 11; 15 |
+| open on demand, unread | 6.64 | 6.46 | 7.87 | 1.05 to 1.17 |
+| open on demand, with 100 reads and adds | 13.70 | 14.05 | 14.80 | 2.2 to 2.3 |
+| later, with the quicker halos: closed | 5.53 | 5.46 | 5.14 | |
+| the same: on demand, unread | 6.45 | 5.64 | 5.81 | 1.03 to 1.17 |
+| the same: on demand, with 100 reads and adds | 10.86 | 11.40 | 10.59 | 1.96 to 2.09 |
+| closed stencil, in one advance | 3.83 | 3.91 | 4.23 | |
+| open stencil with 100 reads and adds in every tenth step, never published | 5.13 | 5.33 | 5.85 | 1.34 to 1.38 |
+| the same, published when cheap | 5.43 | 5.75 | 6.00 | 1.42 to 1.47 |
+
+## What went wrong first
+
+- **Windows made the kernel slow.** With one read in a pod, a step with two boundaries took 38 ms in place of 11. The tile had moved to shared memory, which had no huge pages on this host, and the kernel's own time doubled.
+  So pod-mates now also ask the owner for the cells of such an array, which alone gave 23 ms. Default arrays still use windows.
+- **Halos at a tile's side** entered the undo log row by row, and each row was a cache miss. Leaving them out and fetching ahead were measured together: the "quicker halos" above.
+- **Publishing 16 MB a second, and 32 MiB at once,** took the stencil from 5.35 to 7.41 ms in a run of 300 steps. A mirrored byte cost about three times what we had guessed.
+- **Late copies never arrived.** The partner's check of letters refused their level. The simulator showed it as a halt for a stuck link, in 6 of 200 schedules.
+
+A quarter of the default array's time goes to squeezing and expanding its copies. That pays on a slow link and not on loopback, and was left as it is.

@@ -55,3 +55,23 @@ of tallies (13%) and their merging (12%). So a small group should reduce long ro
 
 With heat on 4,096² floats at `2x3`, a step of a closed array took 10.7 to 11.8 ms, and 12.8 to 13.4 ms with a fetch of 100 cells for each worker. An open array took 72 to 77 ms unread,
 and 91 to 104 ms with 100 reads and adds. `bench-heat` passes two boundaries of the job for each such step.
+
+## Long rows and long messages
+
+A group of up to 32 now reduces a row of over 8,192 elements by slices, in parcels. All terms of a sum are then in one place, so two doubles mostly hold it exactly. A block of 512 columns in which they do not falls back on limbs.
+A long message stays in the pieces that it came in, and the journal copies it only if it needs it. Slices and the two doubles were measured only together.
+
+Milliseconds for 1,048,576 doubles and microseconds for one, in two runs of each, set up as above:
+
+| call | before | C++ | C | Python | MPICH | one value: C++ | C | Python | MPICH |
+|---|---|---|---|---|---|---|---|---|---|
+| `send` | 21.8 to 26.8 | 16.2, 17.5 | 17.7, 16.9 | 18.0, 18.7 | 3.1, 3.1 | 138, 155 | 158, 145 | 128, 208 | 9, 9 |
+| `put` | 17.2 to 19.4 | 16.4, 15.8 | 16.8, 16.5 | 17.2, 17.1 | 11.4, 10.4 | 114, 95 | 132, 71 | 145, 175 | 53, 49 |
+| `sum` | 2.3 to 2.9 | 3.2, 3.0 | 2.3, 2.9 | 3.1, 3.6 | 0.8, 0.8 | 73, 92 | 149, 80 | 125, 207 | 15, 15 |
+| `sum_each` | 182 to 278 | 29.7, 26.7 | 23.8, 27.3 | 26.2, 25.6 | 8.9, 7.9 | 72, 72 | 154, 90 | 138, 147 | 14, 13 |
+| `max_each` | 70 to 82 | 26.6, 23.6 | 29.9, 28.4 | 26.5, 27.6 | 8.5, 8.0 | 65, 82 | 134, 76 | 116, 143 | 13, 14 |
+
+The first column is from a busier day, and `put` did not change. On one day, `send` went from 25.1 ms under a profiler to 21.2. The code for small calls did not change either.
+The cipher alone takes about 7 ms for 8 MiB in and out, so no `send` can come within twice MPICH's on a core that also runs the agent.
+
+`bench-hot` took 675 to 759 µs a superstep in three runs, and MPICH's version that batches by hand 145 to 152.

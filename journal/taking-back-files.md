@@ -59,6 +59,7 @@ A batch costs two syncs of the notes, and one more if it has a step back.
 - A rank that had read another's large file could not replay once that file had changed. Reads of any file that is newer than the notes are now kept whole, and not as a digest.
 - A step back moved a folder with notes of its own, and later steps looked in the old place. The work now begins again after such a step.
 - A file that the user copied to a new disk, without its notes, already had the batch that was under way. Such a batch is now in doubt.
+- An empty file may take the place of one that is lost for good. In 1 of 20 runs a rank took for that what another was just putting back, and lines were lost. It now counts only after a refusal that named it.
 
 ## What is left
 

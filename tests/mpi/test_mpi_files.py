@@ -29,12 +29,13 @@ pytestmark = needs_image
 class Ledger:
     """A job of ledger.c that has changed its files after its last save, and has failed."""
 
-    def __init__(self, start_job, folder, how):
+    def __init__(self, start_job, folder, how, saved_bytes=0):
         self.start_job, self.folder, self.how = start_job, folder, how
         self.home = folder / "ours"
         self.ours, self.theirs = build_both(folder, "mpicc", "ledger.c")
         job = self.start()
         wait_until((self.home / "counter").exists, "a first round")
+        wait_until(lambda: (self.home / "of-all").stat().st_size >= saved_bytes, "more rounds")
         job.launcher.terminate()
         assert job.finish().status == 75
         saved = (self.home / "of-all").stat().st_size
@@ -88,12 +89,12 @@ def test_what_cannot_be_taken_back_is_named(start_job, tmp_path):
 
 
 def test_an_empty_file_takes_the_place_of_a_lost_one(start_job, tmp_path):
-    ledger = Ledger(start_job, tmp_path, "small")
+    ledger = Ledger(start_job, tmp_path, "small", saved_bytes=24)  # so that no rank has a copy
     ledger.home.rename(tmp_path / "lost")
     (tmp_path / "stop").unlink()
     assert "goes on with of-all" in ledger.start("--accept-changed-inputs").finish().stderr
     (ledger.home / "of-all").touch()
-    job = ledger.start()
+    job = ledger.start("--accept-changed-inputs")
     wait_until(lambda: (ledger.home / "of-all").stat().st_size > 40 or job.launcher.poll(), "lines")
     (tmp_path / "stop").touch()
     assert job.finish().status == 0

@@ -21,6 +21,11 @@ constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
 
+// Only an empty file that is newer than this is the user's answer.
+std::string mark_of_refusal(const Place& place) {
+  return place.book->file(fmt::format("{:016x}.missed", short_digest(place.path)));
+}
+
 bool was_given_to_another_rank(const Place& place) {
   return std::ranges::any_of(place.book->of_others(), [&](const Note& note) {
     return note.kind == Note::Kind::kGiven && note.path == place.path;
@@ -159,7 +164,10 @@ bool WrittenFiles::is_users_copy(const Place& place, const File& file) const {
   const FileStatus& then = file.last.after;
   if (now.exists() && !file.copy && was_given_to_another_rank(place)) return true;
   if (!now.exists() || now.changed_ns < then.changed_ns) return false;
-  if (now.size < then.size) return now.size == 0 && !file.copy;
+  if (now.size < then.size) {
+    const FileStatus refusal = status_of(mark_of_refusal(place));
+    return now.size == 0 && !file.copy && refusal.exists() && now.changed_ns >= refusal.changed_ns;
+  }
   if (now.changed_ns == then.changed_ns && now.size == then.size) return true;
   return !file.copy && (now.size == then.size || !books_.has_forked_since(file.last.stamp));
 }
@@ -187,19 +195,26 @@ bool WrittenFiles::bring(const std::string& path) {
   const bool was_here = books_.has_had(real, file.last.stamp);
   if (was_here && is_as_the_job_left_it(path, file)) return file.is_here = true;
   const Place place = books_.open(real);
-  if (!was_here && !place.all.contains(file.last.stamp.notebook) &&
-      is_made_by_another_rank(place)) {
-    throw UsageError(fmt::format(
-        "the program goes on with {}, which it began on another disk, but this machine has another "
-        "rank's file of that name. Resume with as many machines as the job began with, and a spare",
-        path));
-  }
+  const auto require_no_namesake = [&] {
+    if (!was_here && !place.all.contains(file.last.stamp.notebook) &&
+        is_made_by_another_rank(place)) {
+      throw UsageError(
+          fmt::format("the program goes on with {}, which it began on another disk, but this "
+                      "machine has another "
+                      "rank's file of that name. Resume with as many machines as the job began "
+                      "with, and a spare",
+                      path));
+    }
+  };
+  require_no_namesake();
   if (is_users_copy(place, file)) {
+    require_no_namesake();  // another rank may have brought its own meanwhile
     place.book->add({Note::Kind::kGiven, real});
   } else {
     if (!file.copy) return false;
     if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
     put_copy(path, file);
+    require_no_namesake();
   }
   place.book->set_has(real, file.last.stamp.moment, true);
   place.book->sync();
@@ -219,6 +234,7 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
 }
 
 void WrittenFiles::refuse_lost(const std::string& path) const {
+  if (books_.are_kept()) create_unseen(mark_of_refusal(books_.open(real_path(path))));
   throw UsageError(
       fmt::format("the program goes on with {}, but this machine lacks the {} bytes that it had, "
                   "and the save holds no copy. Copy the file here with its time stamp (cp -p), or "

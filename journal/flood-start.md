@@ -16,7 +16,7 @@ All our timings of loading had used one machine, or one worker a machine. `--sha
 | the same, before the next change, in another run | | 14.5 | 49 |
 | one worker of each machine reads the scenario (and the stencil's graph of tasks, which came in between) | | 10.3 | 32 |
 
-Afterwards, 144 workers on 16 machines reached their first superstep in 1.1 s. With nine workers a machine, a crash's restart took 0.25 to 0.35 s.
+On 48 real machines with 21 workers on two cores each, `coast` then started in 3.5 s. Here, 144 workers on 16 machines reached their first superstep in 1.1 s. With nine workers a machine, a crash's restart took 0.25 to 0.35 s.
 
 ### Questions
 

@@ -114,7 +114,7 @@ core, against which only fewer instructions help. Nothing was kept.
 
 ## The staggered scheme's roofline
 
-All of the above is of the local inertial scheme. For [the staggered one](flood-staggered.md), the aim was a quarter of the time of 0.3.0 on four published cases. **It was missed.**
+All of the above is of the local inertial scheme. For [the staggered one](flood-staggered.md), the aim was a quarter of the time of 0.3.0 on four published cases. **It was missed.** [flood-strides.md](flood-strides.md) has the later trials.
 
 Counted by hand, a vector of wet cells takes about 20 operations to move its water, 80 to prepare its cells, and 75 for each of two faces, or 90 with AVX2. A closed face beside one adds 30, and fast flow 15.
 That makes 250 to 340 with AVX-512, and 280 to 380 with AVX2. Four are square roots, and five are divisions.

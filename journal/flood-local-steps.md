@@ -86,8 +86,26 @@ The block misses the aim. Its water needs shorter steps as the tide comes in, an
 Stepping only the deep water around a box again, in bands, saved 0 to 4% on the diagonal. A tile of 16 rows that moves by 19 at each step is never in the cache, so the faces' first loop now fetches the next row.
 That saved 8 to 10% there, and costs up to 4% in a tile that is in the cache.
 
+## The block, once more
+
+All deep cells signal at the common depth, which is a little over the sea's. That hid the rising tide, so periods grew to 512 steps, and that one failed by 4%. A block of 0.1% in a sea of 1,000 by 400 cells cost 1.97 times as much as none.
+Periods beside deep water now grow by 2. A period that failed with no overdraft is retaken with a pace at least 10% higher, in place of 25%, which by itself saved 9% on a larger block.
+With both, the block costs 1.27 to 1.31 times as much in three runs. We tuned on that case.
+
+## A trench that rings
+
+A tester put a hump of 0.5 m over a trench of 800 m. Its waves had a period of two common steps. When the step grew ninefold at once, their flows ran on for all of it, and peaks beside the trench were far too high.
+Each length of step damps the waves that are nearly too quick for it, so the step now grows in stages.
+
+| the step may grow | worst cell of two such coasts, against a short step | more steps |
+|---|---|---|
+| at once | 0.34 m; 0.39 m | |
+| by 3 in 32 steps | 0.11; 0.08 | 21 |
+| **by 2 in 16 steps** | 0.07; 0.08 | 21 |
+| by 2 in 32 steps | 0.03; 0.03 | 42, which failed a test of a short run's mean step |
+
 ## What is left
 
-- Fast currents still set everybody's step.
+- Fast currents still set everybody's step, though slower water takes [strides](flood-strides.md).
 - One trench gives the whole grid the long reach, so all halos are k times as wide for a step. For a simulated second that is about twice the bytes of short steps for all. A reach for each region would end that.
 - All deep water takes the short steps of the deepest.

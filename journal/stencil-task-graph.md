@@ -48,7 +48,7 @@ On twelve real machines, `trial` under `pauses`, with a roofline of 22.05 ms a s
 | idle or taken; planning; waiting | 14%; 1.8%; 2.5% | 10%; 0.6%; 2 to 4% | |
 | `basin`, ms a step | 11.4 | 10.1 | |
 
-That is 68 to 74% of the roofline, in runs of 1,000 steps that spend 7% on their start and end. Pauses explain 2 of the 10 idle points, and the agent 3. We do not know the rest.
+That is 68 to 74% of the roofline, in runs of 1,000 steps that spend 7% on their start and end. Pauses explain 2 of the 10 idle points, and the agent 3.
 MPICH has 68% there, so **without crashes no runtime could lead it by more than 1.5.**
 
 The rig with 48 sleeping machines has one thread each, and gave 85.5% for 86.9%, in one run each.
@@ -95,9 +95,23 @@ The work was shared no worse. That is one run each, with eight machines on a cor
 Pages that a cut has left are now given back, and rows are laid out anew once they waste a fifth. On `coast` with 20 million cells and six machines, the mean peak went from 752 to 706 MiB, which is within the noise of such runs.
 That is 7.8 times a mean machine's fields and records, and `wet` takes 5.0 times. **The aim of 4 is missed.** Two buffers with their margins are about 3 times, and the boundary copy is up to 1 more.
 
+## On 48 real machines
+
+`f1ad5a0c` under `pauses`, one run each. MPI's setting was searched over two libraries and four intervals, in shorter runs.
+
+| ms a step | Polder | the best MPI | roofline |
+|---|---|---|---|
+| `quarter`, `wet` | 19.4 | 21.4 | 13.3 |
+| the same with `--exchange-every 500` | 26.6 | | |
+| `trial`, `heat3d`, with MPI's default setting | 41.5 | 40.2 | 8.0 |
+
+So `wet` has 68% of the roofline, where it had 56 to 60%, and a lead of 1.10. **The aims of 70% and 2 are missed.** A cell takes 4.97 ns in place, and 4.4 in the cache.
+In the middle of the run, the flood had 82% of a machine's cores and its system calls and faults 5%. The agent and the tunnel took 3% each, the host 2.5%, and 4% were idle.
+`coast` with 17,000 cells still waits for 25% of its time, and a machine sends 1.2 GB in a minute.
+
 ## What is left
 
-- **`heat3d` is still behind MPICH,** by a third at `box`. Packing takes 6%, waiting 6% and saves 3%. Tiles of 0.4 to 2 MB, square or flat, took 10.5 to 13.4 s with no order to be seen.
+- **`heat3d` is still behind MPI,** by 3% on real machines, and by a third in whole short runs at `box`. Packing takes 6%, waiting 6% and saves 3%. Tiles of 0.4 to 2 MB, square or flat, took 10.5 to 13.4 s with no order to be seen.
 - **`--exchange-every 500`.** With legs of the same share of the box, the rig gives 88% on even machines, 87% on uneven ones, and 60 to 71% when speeds change. The default gives 88%.
   Following only the mean speed of 20 legs gave 61 to 77%. Short legs within a pod are not built.
 - A long reach still widens every halo of the grid.

@@ -69,6 +69,16 @@ That is 2.4 times as fast, as a geometric mean. **The aim of 4 is still missed.*
 - A vector is stepped if any of its 16 lanes is due. Merewether still stepped 77% of its wet vectors, Malpasset 53% and Test 8A 44%, with the first rule. Carlisle gained only 3% in all.
 - A held vector is still moved, judged, copied and recorded, which costs about a sixth of a stepped one.
 
+On a quiet AMD EPYC with only AVX2 it is 2.1, where it had been 1.6. The digests are the Xeon's. Each case had one core:
+
+| seconds | Merewether | Test 8A | Malpasset | Carlisle |
+|---|---|---|---|---|
+| 0.3.0 | 9.2, 9.2, 9.2 | 25.2, 25.4, 26.2 | 11.6, 11.6, 12.3 | 46.9, 46.9, 47.5 |
+| now | 5.6, 5.5, 5.2 | 9.2, 9.1, 8.8 | 3.4, 3.1, 3.2 | 40.2, 40.6, 37.5 |
+| with limits taken on whole numbers | 5.6, 5.4, 5.4 | 9.6, 8.8, 8.8 | 3.4, 3.3, 2.9 | 39.1, 41.9, 39.3 |
+
+We had guessed that it lacks units for the minima and maxima of floats. The last row says no. `wet` still takes 9 to 10 ns a cell there.
+
 ## What else was tried on the loops
 
 | change | result |
@@ -89,7 +99,7 @@ Nor is any one term dear. Leaving it out saves this much:
 
 | term | `wet` | Merewether | Malpasset | seeded cases that then fail |
 |---|---|---|---|---|
-| centring, but for its cells' part | 4% | 3% | 2% | none on seed 1; Thacker's bowl needs it on others |
+| centring, but for its cells' part | 4% | 3% | 2% | none on seed 1. Thacker's bowl once needed it on others |
 | corners | 4% | 3% | 3% | both channels of 4 cells |
 | critical flow | 2% | 8% | 5% | six bumps |
 | the film's limit | 5% | 11% | 3% | not run; pits swing without it |

@@ -83,7 +83,7 @@ A job on one host listened for 0.3 s for a live run, which its lock rules out. A
 
 ## 1,040 agents on one host
 
-[Scaling](../docs/scaling.md#on-one-host) has the one run. It misses the goals of 2 s of CPU and 150 peers for a keeper's start, with 13.9 s and 173.
+The first run missed the goals of 2 s of CPU and 150 peers for a keeper's start, with 13.9 s and 173.
 
 - The plan came after 7 s, so joining took at most 7 s of the core that the three keepers shared. The rest came while the workers loaded. We have no profile of it.
 - The join hosts were the first hosts of the list, and so also envoys of three blocks. Envoys whose join host is silent for 2 s greet the others too.
@@ -91,9 +91,11 @@ A job on one host listened for 0.3 s for a live run, which its lock rules out. A
 - In that recovery, pod 0 evicted five live machines in neighbouring seats, after 10 s of silence. We do not know why.
 - With cold links on one core, a join host was no founder in two resumes of twenty, probably because the others wait only 0.5 s for it. The store then had two voters until it had healed.
 
+[The keepers' work](keepers-work.md) and [losing keepers](losing-keepers.md) go on from here, and change some of the above.
+
 ## What still depends on the fleet's size
 
-- Offers are still keys in etcd, written in batches, and each founder lists them all.
+- Offers are still keys in etcd, written in batches.
 - `wake_time`, the failure detector's patience with a cold link, is 10 ms for each machine up to 10 s. A fixed 10 s would slow the recovery of small jobs, unless witnesses and spares keep their links awake.
 
 ## Questions for real machines

@@ -1,5 +1,5 @@
 // etcd's calls about keys, in gRPC. Its JSON gateway costs several times as much
-// (journal/envoys.md).
+// (journal/keepers-work.md).
 #pragma once
 
 #include "control/client/grpc.hpp"

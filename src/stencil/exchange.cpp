@@ -58,7 +58,8 @@ void Exchange::send(core::Worker& worker, core::StepId step,
 
   std::vector<core::Packet> packets;
   for (auto& [rank, to_rank] : parts) {
-    (rank == to_itself_.rank ? to_itself_ : packets.emplace_back()) = {rank, std::move(to_rank)};
+    (rank == to_itself_.rank ? to_itself_ : packets.emplace_back()) =
+        core::Packet{rank, std::move(to_rank)};
   }
   std::set<int> sources = post.sources;
   sources.insert(in_.ranks.begin(), in_.ranks.end());

@@ -52,9 +52,10 @@ def test_a_forecast_may_leave_out_its_rasters(tmp_path):
 
 def test_a_hot_start_that_many_threads_read_has_the_bits_of_one_run(tmp_path):
     make(tmp_path, "--cells", 1100, "--duration", 6, "--frames", 0, "--deepest", 20)
-    whole = forecast(tmp_path).split()[-1]
     scenario = tmp_path / "scenario.toml"
-    text = scenario.read_text()
+    text = "time_step = 0.2\n" + scenario.read_text()  # a chosen one starts afresh
+    scenario.write_text(text)
+    whole = forecast(tmp_path).split()[-1]
     scenario.write_text(text.replace("duration = 6", "duration = 3"))
     forecast(tmp_path)
     (tmp_path / "out").rename(tmp_path / "first")

@@ -63,8 +63,8 @@ std::optional<Options> parse_options(int argc, char** argv) {
   app.add_flag("--check", only_checks,
                "List all mistakes, or else what the run will take, and run nothing")
       ->needs(scenario);
-  // It saves about 14 bytes of disk a cell, but leaves no state for a hot start. It is for trials on
-  // machines whose disks cannot hold the rasters: see journal/flood-loading.md.
+  // It saves about 14 bytes of disk a cell, but leaves no state for a hot start. It is for trials
+  // on machines whose disks cannot hold the rasters: see journal/flood-loading.md.
   app.add_flag("--no-rasters", options.no_rasters,
                "Of the results, write only the tables and the map")
       ->needs(scenario);

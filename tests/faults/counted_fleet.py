@@ -6,6 +6,7 @@ The join hosts, which keep the store, are the first three machines. They share o
 
 import json
 import os
+import signal
 import subprocess
 import time
 from collections import Counter, defaultdict
@@ -58,6 +59,7 @@ class CountedFleet(Namespace):
         self.numbers = range(self.machines + pods)
         self.agents = {}
         self._started = 0.0
+        self._frozen = set()
         self._start_job, self._folder = start_job, folder
         self._options = (
             f"--shape {pods}x{pod_size} --machines {self.machines} --key {folder}/key --page off"
@@ -95,6 +97,10 @@ class CountedFleet(Namespace):
 
         return wait_until(lambda: next(filter(leads, self.agents.values()), None), "a root")
 
+    def freeze(self, number):
+        os.killpg(self.agents[number].launcher.pid, signal.SIGSTOP)
+        self._frozen.add(number)
+
     def number_of(self, agent):
         return next(number for number, one in self.agents.items() if one is agent)
 
@@ -113,10 +119,13 @@ class CountedFleet(Namespace):
         return pairs
 
     def peers(self):
+        """A frozen machine has none, but it counts among those of its callers."""
         peers = defaultdict(set)
         for caller, called in self.dialled(*range(PORTS_PER_AGENT)):
             peers[caller].add(called)
             peers[called].add(caller)
+        for number in self._frozen:
+            peers[number].clear()
         return peers
 
     def messages(self):

@@ -1,8 +1,6 @@
 """A fleet with cold links starts, loses a machine in every pod, stops, resumes and finishes."""
 
 import contextlib
-import os
-import signal
 import statistics
 import time
 
@@ -46,7 +44,7 @@ def live_through_faults(fleet, options, command, reached, loses_root=False):
     if loses_root:
         victims = victims - seated(status, 0) | {fleet.number_of(root)}
     for victim in victims:
-        os.killpg(fleet.agents[victim].launcher.pid, signal.SIGSTOP)
+        fleet.freeze(victim)
     root = fleet.root(view=1)
     status = root.wait_for(
         lambda s: is_protected(s) and not any(victims & seated(s, p["id"]) for p in s["pods"]),

@@ -12,8 +12,9 @@ namespace {
 class InALargeFleet : public testing::Test {
  protected:
   void become(int number, Duration dead_after = Settings().dead_after) {
-    context_.emplace(Settings{.shape = Shape::parse("64x15"), .machines = 960, .dead_after = dead_after}, machine(number),
-                     Time{} + 1h, heap());
+    context_.emplace(
+        Settings{.shape = Shape::parse("64x15"), .machines = 960, .dead_after = dead_after},
+        machine(number), Time{} + 1h, heap());
     std::vector<PodView> views(2, {.number = ViewNumber{1}});
     for (int other = 0; other < 30; ++other) views[other / 15].seats.push_back(machine(other));
     context_->roster.emplace(context_->seating, views);

@@ -43,6 +43,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Writing Zarr from uneven tiles](zarr-chunks.md)
 - [A stencil's fields are global arrays](fields-as-arrays.md)
 - [Rows, fetches and ghosts](rows-fetches-and-ghosts.md)
+- [What an open array must cost](reads-on-demand.md)
 - [Saving an unchanged program](program-images.md)
 - [The files of a program that knows nothing of replays](files-of-an-image.md)
 - [Taking back what an MPI program wrote after its save](taking-back-files.md)
@@ -63,12 +64,15 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 
 - [From a silent crash to the next step](recovery.md)
 - [What a crash costs, and who replays](survivors.md)
+- [Survivors under every launcher, and what a save really costs](survivors-everywhere.md)
 - [Whom to wait for, and who gets a spare](evictions.md)
 - [Slow machines give way to spares](slow-machines.md)
 - [One rule for a sick machine](sick-machines.md)
 - [Going on with the machines that are left](going-on-in-place.md)
 - [The control store: one fresh etcd for each run](etcd.md)
 - [Envoys: how a fleet reaches the control store](envoys.md)
+- [What a start costs the keepers](keepers-work.md)
+- [Losing keepers, and who can take their place](losing-keepers.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)
 
@@ -99,6 +103,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [More slack for a stencil: the deferred heart](stencil-slack.md)
 - [How a stencil is cut in space and time](stencil-tiling.md)
 - [Running ahead, and planners in a tree](stencil-running-ahead.md)
+- [One graph of tasks for a machine's threads](stencil-task-graph.md)
+- [Links between distant cells, and grids that wrap](stencil-networks.md)
 - [Running ahead, on real machines](running-ahead-on-real-machines.md)
 
 ## The flood model
@@ -148,8 +154,13 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Nothing is shown before its causes are on disk](causes-on-disk.md)
 - [The seeded cases, and two Godunov solvers as a cross-check](flood-cross-check.md)
 - [Outflows: the river's slope, and where water may leave](flood-outflows.md)
+- [Strides: slow water is stepped less often](flood-strides.md)
 - [Wind, pressure, Coriolis and open edges](flood-surge.md)
 - [Levees, pipes and breaches, with their ends on any machines](flood-structures.md)
+- [What a warning is made of](flood-warnings.md)
+- [NetCDF that many machines write](flood-netcdf.md)
+- [Ensembles](flood-ensembles.md)
+- [Telling when a forecast will finish](flood-deadline.md)
 - [The full shallow-water equations, on a staggered grid](flood-staggered.md)
 - [A save carries a footprint of what comes next](footprints-in-saves.md)
 - [Forecasts that an earlier scheme saved](forecasts-of-earlier-schemes.md)

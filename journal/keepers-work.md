@@ -52,6 +52,18 @@ With 4,096 agents on 456 machines, the keepers' hosts stayed saturated for 80 s,
 | An envoy whose keeper was a second late followed all three, and asked each five times a second. We found this by reading | Limits and repeats follow the time that the last answer took |
 | Look-ups went one at a time | A machine asks for all the pods that it lacks at once |
 
+The pool refused 1,000 machines, and gave 456 again. These are single runs of `coast`, in seconds. [The forecast's own start](flood-start.md) changed between them too.
+
+| | `fbe94157` | `ba91a6cb` |
+|---|---|---|
+| 448 machines, 34,000 cells: all run; the first step; the digest | 4.5; 28.6; 99.5 | 2.0; 7.8; 62.3 |
+| a keeper's CPU for that start | 5.9 to 8.4 | 2.2 to 2.8 |
+| a crash in every pod: the median pod lost; the worst; the digest | 34; 62; 155 | 9.3; 28; 99 |
+| 16,000 cells with rasters | 108 | 74 |
+| 4,096 agents: all run; all step | never | 37; 96 |
+
+The 4,096 agents were at superstep 33 when the run's limit of 190 s ended it. One of them was evicted alive. The hosts of the first keeper and of the root were saturated throughout.
+
 ## What was left
 
 - **Offers are still one write each.** Keeping them out of etcd needs the keepers to exchange them, since no one keeper hears of a block that lacks an envoy.

@@ -57,3 +57,20 @@ The second question is still open. We ran `bench-roofline` there with its argume
 ## With the task graph and strides
 
 Questions for 52 machines with two cores: which setting of MPI is fastest with the new kernel, and what is our lead over it? What does a crash cost now? And does `coast` start and step as it does on one host?
+
+Sixteen machines had first answered the old question. In cache the newer kernel took 4.4 ns a cell for 4.0, and in place 5.4 for 4.3. So about half of the loss was the kernel's, and half the thin zones'.
+
+These runs are of `f1ad5a0c`, one each. The roofline was 13.3 ms a step, or 4.4 ns a cell. On `wet` under `pauses`, with seed 331, Polder took 19.4 ms over 3,000 steps, and 26.6 with an exchange every 500.
+MPI took these over 1,024 steps, with two ranks on each machine:
+
+| an exchange every | 16 | 32 | 64 | 128 |
+|---|---|---|---|---|
+| MPICH | 22.9 | 24.3 | 22.5 | 25.4 |
+| Open MPI | 21.8 | **21.4** | 26.6 | 24.9 |
+
+**So the lead is 1.10, and a lead of 2 cannot be had here under pauses:** MPI already gets 62% of the roofline, which leaves 1.6 to a runtime that costs nothing. We get 68%.
+Of our median machine's time, 76% is the kernel, whose cell takes 1.13 times its time in cache. Cores that are idle or taken make 13%, waiting 3%, and the start and the end 5%.
+
+Under `storm`, with seed 332, ten crashes lost 6.1 s at the median and 10.0 at worst, which is **worse than the 4.7 s before.** Detection took 0.75 s, the fetch 0.37, the restart 0.8 and the replay 4.9. No other run checked that digest.
+
+With six of 48 machines lost for good after 5 s, and no spare, 4,000 steps took 23.2 ms each against 18.1, with the calm digest. That is 78% of the pace, and 83% without the 5.1 s that the crash cost.

@@ -55,6 +55,8 @@ Most of that gain is probably the quicker start's; we did not time the two apart
 
 At `box` with pauses and a crash in each 12 s, 5,000 steps took 43.2, 42.4 and 39.8 s, and MPICH took 66.0, 57.0 and 61.2 (seeds 9401 to 9403, one digest). That is a lead of 1.53, 1.34 and 1.54.
 MPI exchanged every 32 steps, and its setting was not searched. Polder saved after every superstep, which then lasted 2.9 s.
+With supersteps of four legs, `88e7848c` took 37.5, 37.0 and 36.8 s, and Open MPI with an exchange every 16 steps took 59.9, 60.8 and 54.8 (seeds 9411 to 9413, one digest): a lead of 1.60, 1.64 and 1.49.
+Its seven lost seats had caught up after 1.3 to 2.1 s.
 
 With 512 MiB of `noise` on each of three machines, on four busy cores, three crashes lost 3.6, 5.1 and 6.7 s, so that target is missed. A copy took 1.4 s, and a step 0.3 s, half of it for the undo copy of a range-for.
 
@@ -89,6 +91,17 @@ We had put it down to the bytes on the wire. A profile of a real machine had pag
 The wall times of those runs showed no difference beyond their noise. Compiling the old 16-byte code for AVX2 gave only 0.38; 0.36. Unpacking first took 0.85, because a table of function pointers kept its loops out of the AVX2 copy.
 The double lines came to light in a real forecast, which saved at 42, 43, 55, 56, 64 and 65: a pod still said that its log was pressed when the line that relieved it had just come to count.
 
+## A storm on 48 real machines
+
+At `quarter`, `f1ad5a0c` took 26.3 ms a step under `storm`, and 18.1 calm (one run each, the storm's digest unchecked). Ten crashes lost 6.1 s at the median and 10.0 at worst, which is no better than before.
+Detection took 0.75 s, the fetch 0.37, the restart 0.8, and the replay 4.9 (1.5 to 8.3).
+
+A save of 60 MB stalled for 0.06 s, and its copy took 1.0 s. It counted about 1.8 s after it was taken. The pods charged 60% of the copy's time, as we had measured for steps that wait for each halo.
+So the dearest pod reckoned 0.85 s for a save, and saves were due every 6 s. But agents took only 4.3 ns of a core for each byte sent, and the tunnel about as much, which makes 0.26 s of both cores.
+
+A stencil now charges a quarter. By Young's formula saves then come every 4 s, a crash costs a second less, and the run gains about 2%. Under `kestrel` it gains nothing. None of that has been run there.
+Even a save at every superstep would leave over 4 s, so the target of 3 s needs a shared replay.
+
 ## A stop behind slow supersteps
 
 A line is aimed by the present pace. If the supersteps then slow down a thousandfold, it lies minutes ahead, and so did the job save and any stop. A line that is more than two supersteps beyond the next after a second is now aimed again,
@@ -100,4 +113,4 @@ Helpers could step overlapping strips of the lost box, with packets from the log
 But what `watch` and `settle` count cannot be merged, the lost seat's own log would not be rebuilt, and a helper would have to run the program's way back in without its files.
 Starting the replay on suspicion would gain at most the 0.3 s between suspicion and verdict, and the fetch is hidden there already.
 
-So saves and replays still take √(2C / M) of a run. If C has fallen to 0.2 s on real machines, which is unmeasured, that is 4.4% under `kestrel`. A goodput of 97% needs C under 0.06 s, or running ahead that hides most of a replay.
+So saves and replays still take √(2C / M) of a run. With C at about 0.32 s on real machines, that is 5.5% under `kestrel`. A goodput of 97% needs C under 0.06 s, or running ahead that hides most of a replay.

@@ -23,9 +23,11 @@ constexpr int kPatienceForALog = 20;
 constexpr std::uint64_t kFewInnerSupersteps = 2;
 
 // Copying goes on behind the steps, and takes about this share of its duration away from them. With
-// cores to spare, it takes only memory bandwidth.
-Duration cost_of_copying(Duration took, const Settings& settings) {
-  return settings.crowded ? took * 6 / 10 : took / 10;
+// cores to spare, it takes only memory bandwidth. A stencil steps on while its halos are late, so
+// it loses only the cores' time (journal/survivors-everywhere.md).
+Duration cost_of_copying(Duration took, const Context& context) {
+  if (!context.settings.crowded) return took / 10;
+  return context.decisions.has_stencil ? took / 4 : took * 6 / 10;
 }
 
 }  // namespace
@@ -54,7 +56,7 @@ void SaveTimer::note_taken(SavePoint point) {
 void SaveTimer::note_copied(const Burden& burden) {
   last_copy_ = context_.now - taken_;
   const Duration took = std::min<Duration>(last_copy_, kMostForAByte * burden.save_bytes);
-  costs_.push_back(burden.stall + cost_of_copying(took, context_.settings));
+  costs_.push_back(burden.stall + cost_of_copying(took, context_));
   if (costs_.size() > kCostsKept) costs_.pop_front();
   copying_.reset();
   copied_ = context_.now;
@@ -82,7 +84,7 @@ bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
 }
 
 bool SaveTimer::is_tired_of_waiting(Duration interval, const Burden& burden) const {
-  const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_.settings);
+  const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_);
   const Duration spread = std::min(kUsualSpread * last_job_superstep_, interval / 2);
   const Duration patience = std::max(spread, kPatienceForALog * price);
   return !copying_ && context_.now - copied_ > kLeastPatience + std::min(interval, patience);

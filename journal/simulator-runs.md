@@ -51,3 +51,9 @@ A script for one machine, as in `tests/protocol/machine_test.cpp`, would last. T
 
 Seed 700991, with sick machines and crashes favoured, failed because a resume let the last run's lines stand. The check was wrong. The planner had found the whole cause log on a spare's disk, and the check counted only seated machines,
 since a spare may come after the plan. It now counts a spare if the plan knows of the lines and says that nothing may differ. Such a plan is then held to observing nothing afresh before them.
+
+## Two of 10,000
+
+Seed 9718 halted needlessly. A machine with a full disk gave up its seat before any pod-mate had entered the first view, so none of those could deny that values had been observed. The leaver can, and its word now counts.
+
+In seed 6716 the check was wrong. It expected a resume from a halt's saves although both disks of one seat had stayed away. It now expects that only if the hosts that come have every seat's newest file.

@@ -207,6 +207,18 @@ class Schedule : Observer {
     }
   }
 
+  // The ordinal of each seat's. A halt's saves need one of the two disks of every seat.
+  std::map<Seat, std::uint64_t> newest_files_on(const std::vector<Host*>& hosts) const {
+    std::map<Seat, std::uint64_t> newest;
+    for (const Host* host : hosts) {
+      for (const Disk::File& held : host->disk.files) {
+        const SaveFile& file = held.name;
+        if (file.job == job_) newest[file.seat] = std::max(newest[file.seat], ordinal(file.save));
+      }
+    }
+    return newest;
+  }
+
   // The founders are in three domains, and come first. The others come within a moment.
   void boot(bool all_hosts) {
     std::vector<Host*> hosts;
@@ -215,12 +227,14 @@ class Schedule : Observer {
       host.refuses = true;
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
+    const std::map<Seat, std::uint64_t> newest_files = newest_files_on(hosts);
     const std::size_t machines = world_.settings.machines;
     std::vector<Host*> late(
         hosts.begin() + (all_hosts ? std::ssize(hosts) : static_cast<std::ptrdiff_t>(machines)),
         hosts.end());
     hosts.resize(hosts.size() - late.size());
     std::ranges::copy(shortages_.thin_out(hosts), std::back_inserter(late));
+    if (newest_files_on(hosts) != newest_files) copies_.expect_nothing();
     if (!late.empty() && random_.percent(50)) boot_late(late);
     const bool spares_stand_by = all_hosts && world_.random.percent(50);
     std::set<std::string> founding;

@@ -31,3 +31,7 @@ def test_an_evicted_root_may_repeat_a_line_after_the_finish_erased_its_causes(sc
 def test_a_resume_may_let_lines_stand_on_a_cause_log_that_only_a_spare_has():
     faults = "sick machine,crash of neighbours,crash of a pod,crash"
     assert run(program("polder-sim"), "--seed", 700991, "--jobs", 1, "--favour", faults).status == 0
+
+
+def test_a_machine_may_leave_before_its_mates_have_entered_the_first_view():
+    assert run(program("polder-sim"), "--seed", 9718, "--jobs", 1).status == 0

@@ -22,6 +22,16 @@ bool is_last_log(Seat seat, ViewNumber view, const HolderHistory& history,
   });
 }
 
+// A machine may leave the first view before any other has entered it, and then none is informed.
+// But no value left its seat in that view unless every machine of it knew that the program
+// observes.
+bool is_cleared_by_a_leaver(const PodView& view, const Testimonies& present) {
+  return view.number == ViewNumber{1} &&
+         std::ranges::any_of(former_members(view), [&](const Member& former) {
+           return present.contains(former.id) && !present.at(former.id).observes;
+         });
+}
+
 }  // namespace
 
 std::optional<std::map<Seat, MachineId>> find_logs(const Testimonies& testimonies,
@@ -91,6 +101,8 @@ void LogArbiter::rule() {
     if (!has_heard_all()) return;
     if (auto sources = find_logs(testimonies_, view_.seats, context_.seating.seats(pod_))) {
       ruling_ = {.sources = std::move(*sources)};
+    } else if (is_cleared_by_a_leaver(view_, testimonies_)) {
+      ruling_.emplace();
     } else if (searching_.held(context_.now, true) >= patience()) {
       ruling_ = {.is_lost = true};  // until now, a former member might have brought it
     } else {

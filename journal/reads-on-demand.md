@@ -57,3 +57,9 @@ where the earlier figures had two. Forms that do the same had the same digest.
 - **Late copies never arrived.** The partner's check of letters refused their level. The simulator showed it as a halt for a stuck link, in 6 of 200 schedules.
 
 A quarter of the default array's time goes to squeezing and expanding its copies. That pays on a slow link and not on loopback, and was left as it is.
+
+## An owner's `get` during `update`
+
+It sees each change at once, where another worker's sees the last boundary. So a program that updates and then reads by index can depend on the shape.
+We built the other rule too: the owner reads through the undo log, by an index of its pages. The worker's tests passed, and a fifth of the simulator's schedules failed, since its interpreter states the present rule.
+It would also bring back the copy that `for_each` saves an open array. The present rule stays, because 0.3.0 documented it, and a change would alter such programs' results without a word.

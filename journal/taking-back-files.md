@@ -51,6 +51,7 @@ Only the last two were built.
 - **A command is refused by name,** even `mkdir -p`, since nothing tells it from `cat part >> all`.
 
 A batch costs two syncs of the notes, and one more if it has a step back.
+500 rounds of `tests/mpi/programs/ledger.c`, which does nothing but write, took 9.4, 9.2 and 9.6 s on three machines. With the first design they took 7.8, 8.1 and 9.0 s.
 
 ## What random programs found
 

@@ -65,7 +65,7 @@ def test_a_pit_in_a_lake_limits_the_step(folder):
 
 def test_the_demo_breaks_its_levee_only_when_the_surge_meets_the_flood(tmp_path):
     example = shutil.copytree(EXAMPLE, tmp_path / "example")
-    assert run(example / "make_terrain.py", 3).status == 0
+    assert run(example / "make_estuary.py", 3).status == 0
 
     def forecast(*arguments):
         out = tmp_path / "out"

@@ -13,7 +13,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_the_guide_leads_from_a_terrain_to_a_warning(tmp_path):
-    guide = (ROOT / "docs/flood-guide.md").read_text().replace("terrain.py 2", "terrain.py 4")
+    guide = (ROOT / "docs/flood-guide.md").read_text().replace("estuary.py 2", "estuary.py 4")
     forms = {
         "sh": "{}",
         "toml": "cat >>first.toml <<'END'\n{}END\n",

@@ -120,6 +120,16 @@ TEST_F(Rasters, AMosaicBehindALinkHasTheTilesOfItsOwnFolder) {
   EXPECT_EQ(read({folder_ / "all.vrt"}), 2);
 }
 
+TEST_F(Rasters, EachReadOfAMosaicThatLacksATileGivesAReason) {
+  const RasterFile file = write_mosaic(1, "");
+  std::filesystem::remove(folder_ / "2.tif");
+  const Raster raster(file, Raster::Holds::kNumbers);
+  for (int read = 0; read < 2; ++read) {
+    EXPECT_THAT([&] { raster.read(raster.grid()); },
+                testing::ThrowsMessage<InputError>(testing::ContainsRegex("cannot be read: .")));
+  }
+}
+
 TEST_F(Rasters, ManyThreadsMayReadOne) {
   const Raster raster(write_mosaic(1, ""), Raster::Holds::kNumbers);
   const std::vector<double> all = raster.read(raster.grid());

@@ -24,7 +24,9 @@ std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& w
                     rows, cells.data(), columns, rows, type, 0, 0, nullptr);
   // A mosaic that lacks a tile reports the failure and still returns success.
   if (status != CE_None || !errors.first().empty()) {
-    refuse(path, "it cannot be read: {}", errors.first());
+    // GDAL tells of a missing tile only the first time.
+    refuse(path, "it cannot be read: {}",
+           errors.first().empty() ? "a part of it is missing" : errors.first());
   }
   return cells;
 }

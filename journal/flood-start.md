@@ -50,12 +50,12 @@ terrain, and goes down to cells only where that has a hole.
 ## Results without a shared folder
 
 On 448 real machines, the rasters of 16,000 cells square took 62 s of a run's 108, in about 38 turns of 64 MiB. We had expected the editor's one core to be the limit, but it was idle for 70% of that time.
-Each boundary of the job took about 0.5 s.
+We then blamed the boundaries, at 0.5 s each. That was mostly wrong too: with a quarter of the turns it still took 51 s, or under 50 MB a second into the editor. What limits that is not known.
 
 | change | by itself |
 |---|---|
 | A turn takes blocks from all pods, and its bytes are copied once less | 1.70 and 1.74 s became 1.09 and 1.24 s, for 41 million cells on nine local machines |
-| A turn has 4 MiB for each pod, up to 256 MiB | a quarter of the turns at 64 pods. Not timed on real machines |
+| A turn has 4 MiB for each pod, up to 256 MiB | with the row above, from 62 to 51 s on 448 real machines, one run each |
 | The first `so_far` rasters wait a second for each million cells, and not 3 s | a short run no longer writes its rasters twice: about 2 s at 41 million cells |
 
 ## What we did not build

@@ -73,7 +73,7 @@ With 500 steps in a leg, the other pods ended up to two supersteps during a reco
 
 With eight spares, each seat had caught up after about 10 s, yet the job lost 55 s. The events showed why. Pods without a spare wanted to hand ranks back, and that move shared a drain's limit of 15 s.
 No save came in that time, as two seats on one core take long over a superstep. So 56 pods rolled back to the save before the crash, in two waves. A hand-back now waits for the next save, unless the pod lacks a third domain.
-That has not been run there again.
+In the next such run, of `ba91a6cb`, which also starts more quickly, pods lost 9.3 s at the median and 27.7 at worst, against 34 and 62.
 
 ## What a save costs
 

@@ -34,7 +34,7 @@ One run each, on four cores. We did not measure every change by itself.
 | before | 25.5 s | 5.4 s |
 | all of the above, and fewer system calls for each path | 11.3 s | 1.5 s |
 
-At 1,040 agents [a keeper now uses 3.2 to 3.4 s](../docs/scaling.md#on-one-host), so the goal is still missed. Up to 1.5 s of that comes before the plan, and any other agent uses 0.8 s.
+At 1,040 agents [a keeper now uses 3.2 to 3.4 s](../docs/scaling.md#on-one-host), so the goal is missed. On the test's own terrain, a quarter as large, it used 1.1 s on one host and 2.4 s on another. Up to 1.5 s comes before the plan, and any other agent uses 0.8 s.
 
 We had expected most from gRPC. But an idle keeper used 5% of a core, so the length of a start mattered as much as its calls.
 Probing the members a third as often failed a test, which did not see them die before they were back. We took that back.
@@ -66,6 +66,7 @@ The 4,096 agents were at superstep 33 when the run's limit of 190 s ended it. On
 
 ## What was left
 
+- **With 4,096 agents a keeper's host still had about 1,300 connections,** and the keeper used 13 s of CPU. We do not know who the callers were.
 - **Offers are still one write each.** Keeping them out of etcd needs the keepers to exchange them, since no one keeper hears of a block that lacks an envoy.
 - **Every machine hears all digests of parts.** The flood caps those at 65,536 a raster, which is 1 MB at any size.
 - **Every seat's save holds the copies of the small inputs that it has opened,** which was 10 GB in a job save of 1,024 seats. Leaving them to seat 0 fails when its save is older than another's.

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from faults.injuries import wait_until_whole
+from faults.injuries import crash, members, wait_until_whole
 from faults.versioned import EPOCHS, LARGE, RANKS, Model
 
 
@@ -133,9 +133,9 @@ def test_one_changed_byte_of_a_large_input_is_refused_until_it_is_put_back(model
         rate = lambda: value
     """
     model.start(body, *[] if declared else ["feed/big"])
-    wait_until_whole(model.job, saved=1)
+    lost = members(wait_until_whole(model.job, saved=1), 0)[-1:]  # the edit soon ends the job
     overwrite(model.folder / "feed/big", "2", LARGE - 70000)
-    model.lose_a_machine()
+    crash(lost)
     model.expect_refusal("feed/big")
     model.run()
     model.expect_refusal("feed/big")

@@ -109,6 +109,20 @@ So `wet` has 68% of the roofline, where it had 56 to 60%, and a lead of 1.10. **
 In the middle of the run, the flood had 82% of a machine's cores and its system calls and faults 5%. The agent and the tunnel took 3% each, the host 2.5%, and 4% were idle.
 `coast` with 17,000 cells still waits for 25% of its time, and a machine sends 1.2 GB in a minute.
 
+## The published cases on many threads
+
+Whole commands of `7f2bee52` on the idle host, in seconds, one run each. Each case's finished runs gave one digest. Some of the host's 32 cores may be two threads of one.
+
+| cores | 1 | 4 | 8 | 16 | 32 | 32, with pieces of at most 192 columns |
+|---|---|---|---|---|---|---|
+| Merewether | 8.9 | 3.8 | 2.2 | 2.7 | 3.4 | 3.7 |
+| Test 8A | 8.3 | 4.1 | 2.4 | 2.4 | 3.7 | 2.5 |
+| Malpasset | 2.9 | 1.3 | 1.2 | 1.4 | 2.1 | 1.8 |
+| Carlisle | over 20 | 13.1 | 10.2 | 10.3 | 13.4 | 12.0 |
+
+**They stop gaining at 8 cores, and are slower on 32.** Only about 6 of the 32 were busy on average. A piece takes tens of microseconds, so we suspect the time to wake a thread that has fallen asleep.
+We have not shown that, nor timed the old design on them. Thicker pieces helped Merewether and Malpasset by a tenth to a fifth.
+
 ## What is left
 
 - **`heat3d` is still behind MPI,** by 3% on real machines, and by a third in whole short runs at `box`. Packing takes 6%, waiting 6% and saves 3%. Tiles of 0.4 to 2 MB, square or flat, took 10.5 to 13.4 s with no order to be seen.

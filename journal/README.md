@@ -65,6 +65,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [From a silent crash to the next step](recovery.md)
 - [What a crash costs, and who replays](survivors.md)
 - [Survivors under every launcher, and what a save really costs](survivors-everywhere.md)
+- [A replay and the files that other pods have changed](replayed-changes.md)
 - [Whom to wait for, and who gets a spare](evictions.md)
 - [Slow machines give way to spares](slow-machines.md)
 - [One rule for a sick machine](sick-machines.md)
@@ -136,6 +137,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Long runs of the simulator](simulator-runs.md)
 - [Checking the promises from outside](checking-from-outside.md)
 - [Fault campaigns and recorded histories](fault-campaigns.md)
+- [Running the old bugs' reproducers again](rerunning-the-reproducers.md)
 - [Runs under sanitizers, and of the fuzzers](sanitizers-and-fuzzers.md)
 - [A quicker CI](quicker-ci.md)
 

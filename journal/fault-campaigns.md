@@ -153,3 +153,66 @@ No finished run had a wrong total or a missing line, and no sound resume was ref
 | Stop at 26, copy the folders, run to 54, cut the power, and put the copies of all three holders back. The resume contradicts 174 lines, with no notice | [Fixed](causes-on-disk.md#restored-disks): it says that it replaces them. Their old log reached the last line that the other disks knew of. With two holders put back, all values are replayed |
 | The same with a copy of all folders laid over `--dir`, if the later run had no job save | Fixed likewise. It was taken for a plain restore, although the later run's logs lay there |
 | If the root's disk is lost in a power cut, all lines since the last job save come again, with the same values: 294 here | As in 0.3.0, which repeated 276. Fixed: the voters record the mark too |
+
+## Before 0.4.0, at `f3d51cc9`
+
+**This is the last independent check, and it is not of the release's final code.** The check that was due after the last fixes
+did not run, for lack of time. So it has not seen the order of changes to shared files (`ed99c1eb`), the naming of an MPI program's
+notes (`7fdb101d`), or survivors that go on through a frame (`5fc72684`).
+
+43 histories were begun, two to six at once on three cores of a shared host, at loads of 47 to 192. 28 kept every promise, 7 broke a
+check, and 8 were never checked. The 35 that were checked had 578,989 records, 28,653 lines and 66 resumes. Their faults were 207 crashes,
+28 power cuts, 27 machines cut off, 22 drains, 16 killed workers, 14 pauses, 12 stops and 9 sick machines. 26 machines returned
+within a run, and 13 disks were emptied and 9 put back to an old copy. **No job that finished had a wrong read, line, frame or file. One forecast failed.**
+
+Seeds from 94001 on used an extension of the checker that is not part of that commit, as did 90011 to 90021 for a forecast's
+surge and, from 90016 on, for `--fill`, which repeats the faults. It adds:
+
+- the kind `sick`: workers that crash, are killed or hang, and disks that are unwritable, full, dead or hung;
+- the kind `returns`: machines that come back with their own, an old or an empty disk;
+- the kind `unattended`: losses beyond promise 1, with `--resume-attempts` and one spare or none;
+- the programs `lister` (ghosts, fetches, a periodic halo, the new collectives, `keep`, `end_loop`), `twin` (the same with Python's variables) and
+  `courier` (MPI with files), and forecasts with a surge and structures.
+
+### Held
+
+| kind | seeds. The program was drawn where none is named |
+|---|---|
+| `small` | 90001 and 90018 ripple, 90002 flood, 90005, 90013 with `--resize`, 94101 lister, 94103 and 94204 courier, 94104 flood with a surge, 94105 twin |
+| `crowded`, `deep`, `lossy` | 90007 ripple, 90015, 90012 ripple |
+| `flat` | 90011, 94211 lister |
+| `tight` | 90009, 90014 flood with a surge, 94207 lister |
+| `cuts`, `sides` | 90003 and 90010 flood, 90006 |
+| `disks` | 90004 and 90021 ripple, 94212 courier |
+| `sick` | 94001 recorder, with all seven sicknesses, and 97210 ripple |
+| `returns` | 94002 recorder |
+| `unattended` | 94216 flood with a surge |
+
+No history of the kinds `large` or `slow` held, and none of `wide` ran.
+
+### Polder's faults
+
+**90019, `small`, flood, 2x6: a forecast failed after faults that it must survive.** Pod 1 lost a machine, and its other two kept their state.
+Three seconds later, one of those two was told to drain, and 0.3 s after that the other was killed. The pod went back to its superstep 53. A worker on
+the first crash's replacement then ended the job with status 1: "a replay left other values in state 'stencil flood [0:97, 0:97] 1 4 0 true'".
+That state is the stencil library's own. No sleeper on the host woke late. The cause is not known, and it was seen once.
+
+**90008, `slow`, ripple, 2x2x3: the status calls a sound pod unprotected.** Under `--join`, a machine other than the root knows only pods 0 to 2 and its own.
+The text of `polder status` leaves the others out, but `--json` lists them with `protected` false and `saved` 0. The driver waited four minutes for
+pod 3, and injected nothing. The job then failed, rightly, because its program was linked again under it.
+
+### The other failures
+
+None of these was run again.
+
+| seed | failed | evidence |
+|---|---|---|
+| 94003, `unattended` | `sides`, `isolation` | The new checker was wrong. It parted runs at the root's `plan` event, which other pods' views can precede, and did not expect a pod that resumed short of machines to hand seats back. Once both were mended, the same records held |
+| 94203 `small`, 94214 `deep`, twin | `isolation` | Probably the checker: the twin noted its start only after its imports, in 94203 3 to 4 s after the rollback that caused it. The mended twin has not run |
+| 90016 `large`, 90020 `cuts` | `progress` | 43 and 13 gaps of over 0.5 s beside a crash. Those that were read lasted up to 1.2 s. Loads were 192 and 152, but sleepers woke only 0.06 and 0.12 s late. So the load is the likely cause, and not a proven one |
+| 94213, `returns`, shifter | `endings`, `output`, `coverage` | The driver gave up on a job whose pods all still stepped, at about 2 s a step. That began 90 s after the last fault, as sleepers began to wake up to 0.35 s late |
+| 94202, `sick`, lister | not checked | Steps took up to 4 s, and were slow before any fault, with sleepers up to 0.42 s late. A hung worker was not ended within the driver's 60 s. Polder waits ten times the longest step, which may explain that |
+| 90017, 94201, 94206, 94208, 95205 | not checked | Each was ended at a limit of 600 s |
+| 94102, twin | not checked | A mistake in the new program |
+
+It was a mistake to run more than two histories at once on three cores. It gave fewer verdicts, and doubtful ones.

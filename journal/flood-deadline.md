@@ -54,3 +54,21 @@ A patch's bed is halfway between its mean and its lowest cell, so that narrow ri
 
 Each key and section is read in an attempt of its own. One that needs the result of a failed attempt, such as the terrain, ends without a word, so no mistake brings others with it.
 Moving the terrain into such an attempt changed the order of the scenario's fingerprint, and shut out the saves of 0.3.0 until `test_saves_of_0_3.py` was run.
+
+## A longer look at the pace
+
+This trial is not in 0.4.0. Early in a short run the later half is a second or two, and one stall moved the forecast for Carlisle from -2% to +30%.
+We tried seven rules on the traces of seven runs. All but the first tenth of the run did better than the later half on each. The median of five fifths was better still on most, but would overlook a lost machine for half of a long run.
+So we built a pace over at least a minute, or nine tenths of a shorter run, and tried it on new sizes. Each ran once as `--shape 4`, on four cores of a busy host:
+
+| | seconds | the error at a tenth | the worst from then on |
+|---|---|---|---|
+| Test 8A at 1 m | 23 | -1% | +16% |
+| Merewether at 0.5 m | 12 | +1% | +13% |
+| Test 4 at 2 m | 32 | +6% | -8% |
+| Malpasset at 4 m | 65 | -26% | -26% |
+| `coast`, 1,800 cells a side | 35 | +31% | +32% |
+| Carlisle at 5 m, for 16,000 s | 41 | +25% | +25% |
+
+**Three of six still miss the aim of 20%,** though all were within it at a quarter, a half and three quarters. So the pace is not the whole cause. On these traces the median was up to 93% off.
+Not yet tried: scaling the rehearsal's wet cells by the real ones, and weighing cells by their strides.

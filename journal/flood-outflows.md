@@ -119,6 +119,28 @@ The hard part is that many ponds touch a wall and are meant. The pond above a we
 The first version refused over a third of the seeds of `balance-open`, whose hills make ponds along a wall, and a test's terrain of random heights. A valley's floor is short near an outflow, so a pit counted there.
 A pond must now be 32 cells long, and its rise and the fall to it must be twice the hollows within 16 cells. Then none was refused of 250 seeds of that case, or of 100 each of four other rough terrains.
 
+### Why no third rule
+
+Three kinds of dammed water still run with status 0: a higher valley that gets only rain, a short pond that spills on, and a flood of over a million cells.
+We looked for one rule, with no threshold, that finds them all and refuses no sound scenario. These were weighed on paper, and none was built.
+
+| rule | a sound scenario that it refuses |
+|---|---|
+| Flood the whole terrain from its ways out, and again from its whole rim. Refuse where the levels differ | The pond above a weir in a flume. Any pit beside NODATA. Rain on rough ground with one open edge. All three are among our tests |
+| Judge the run: refuse if water ever stood against a closed part of the rim | Every channel whose banks are the grid's edges |
+| Judge the run: refuse if more would have left by the closed rim, had it been open, than some share of the water | A reservoir, or a model that ends at a levee. The share is a guess again, and the refusal comes after hours, when the warning is due |
+| Make the whole rim open unless the scenario closes it | None, but it changes the answer of each closed basin and flume, silently |
+
+They fail for one reason. A side valley that is cut off by the terrain's edge, and one that ends at an embankment which was cut out as NODATA, are the same bytes.
+For the second, the pond is the right answer. No function of the input can refuse the one and run the other, and the run is such a function too.
+
+So a wall is part of the question, as roughness is, and the model owes the right answer to that question.
+`test_a_valley_that_gets_only_rain_fills_behind_a_wall_as_behind_high_ground` holds it to that: the depths behind NODATA and behind a real dam agree within 1 mm.
+The manual now opens with what a wall does, and with the remedy.
+
+Both searches stay. They change no result, and each can only ask a question that one line answers. The look at the rim serves scenarios with no source to follow, and the following serves second rivers.
+Their thresholds choose when to ask. We should add no more to them.
+
 ## What is left
 
 - 512 cells of 1 m do not show a lowland river's fall. The run prints the slope that it takes, and the manual says when to state one.

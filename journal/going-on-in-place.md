@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 0.3.0 a resume wanted all of `--machines`. At the brief's rate of faults and a median repair of 20 hours, about 295 of 4,096 machines are away by hour 30, so the spares run out, and then no halt could be resumed.
+In 0.3.0 a resume wanted all of `--machines`. At the first user's rate of faults and a median repair of 20 hours, about 295 of 4,096 machines are away by hour 30, so the spares run out, and then no halt could be resumed.
 A halt for two ring neighbours or a pod cost 62 to 76 s, of which 45 to 60 s was a fixed wait. A forecast must expect 0.1 such halts if a burst of faults is spread over the fleet, 1 if it lies within 400 hosts, and 6 if within a pod.
 
 ## One path
@@ -66,4 +66,4 @@ killed agents refuse connections and so are noticed at once, and other work dist
 all rest on one run for each launch. Giving that up risks wrong files, and would save 1 to 3 s on nine hosts. On 520 hosts a launch takes 9 s.
 
 **Spreading a lost machine's ranks.** A program of arrays goes at the pace of a machine with two seats. Several seats for each machine would cost every calm job that many tables and frames. Halting to
-[regroup](another-number-of-machines.md) would roll back every pod for one crash. Neither helps with one rank on each machine, which is the brief's fleet.
+[regroup](another-number-of-machines.md) would roll back every pod for one crash. Neither helps with one rank on each machine, as in the first user's fleet.

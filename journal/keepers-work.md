@@ -52,7 +52,7 @@ With 4,096 agents on 456 machines, the keepers' hosts stayed saturated for 80 s,
 | An envoy whose keeper was a second late followed all three, and asked each five times a second. We found this by reading | Limits and repeats follow the time that the last answer took |
 | Look-ups went one at a time | A machine asks for all the pods that it lacks at once |
 
-The pool refused 1,000 machines, and gave 456 again. These are single runs of `coast`, in seconds. [The forecast's own start](flood-start.md) changed between them too.
+We could not get 1,000 machines, and had 456 again. These are single runs of `coast`, in seconds. [The forecast's own start](flood-start.md) changed between them too.
 
 | | `fbe94157` | `ba91a6cb` |
 |---|---|---|
@@ -71,3 +71,16 @@ The 4,096 agents were at superstep 33 when the run's limit of 190 s ended it. On
 - **Every machine hears all digests of parts.** The flood caps those at 65,536 a raster, which is 1 MB at any size.
 - **Every seat's save holds the copies of the small inputs that it has opened,** which was 10 GB in a job save of 1,024 seats. Leaving them to seat 0 fails when its save is older than another's.
 - **`wake_time`** is 10 s from 1,000 machines on, and less below. A fixed 10 s would only slow small jobs' recoveries.
+
+## Do 4,096 agents finish?
+
+The last try shared the one core of each keeper, and of the root, with eight other agents and the tunnel. Does the job finish, also through a crash in every pod, if those four hosts have four cores?
+And with a spare for each pod, are all 64 pods on 448 machines protected within 10 s of a burst? One host cannot hold that many agents, so this takes the largest fleet that the pool gives.
+
+They do not finish. On 452 hosts of one core and those four, `2796ca0c` planned after 2.2 s, and 63 pods were seen to step between 57 and 110 s. The burst came at 100 s. The 49 pods that were seen to make it up lost 12.8 s at the median.
+There were 87 faults for 64 crashes, so live machines were evicted, and the job was near its tenth superstep after 155 s and unfinished after 330. A keeper's start took 12 to 17 s of CPU.
+The two hosts that we looked at had 880 and 1,120 connections, for nine agents each. So larger hosts for the keepers and the root were the wrong guess.
+
+Before that, a calm run on 448 machines had all workers running after 1.6 s and all pods stepping after 5.2 s. It wrote its files, and then **halted at its last boundary** after 60 s, blaming the link from pod 1's leader to the root.
+
+The second question has no answer. The runs with a spare for each pod, with `kestrel` and against MPI were started, but the machines were taken back before we had fetched their results.

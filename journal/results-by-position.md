@@ -121,7 +121,23 @@ A tool takes no lock, so it could write after the receiver had judged the old fi
 | **swap the two, then examine what was displaced** | Chosen. No new writer can reach that file by its name. If it is not as it was found, it is swapped back and the whole decision is made again. |
 
 A lease tells whether a writer still has it open. That also ended a loss that we had not listed: a file that was open and not yet written to. NFS has no swap, so there the old file
-is renamed away and the copy linked in. A write to the copy before it is swapped back is kept as one more rival. Each replaced file is now read once more.
+is renamed away and the copy linked in.
+
+That left three losses, each shown by a test that takes the place of `renameat2`:
+
+- A stand-in that was killed between the swap and the check left the tool's file under the draft's name, and its successor removed it as litter.
+- An `open` has two halves: it finds the file, and then registers as a writer. One that is held up between them passes the lease. `O_PATH` imitates that.
+- A write to the copy before it was swapped back was judged by size and time alone. That path had never run.
+
+| option | verdict |
+|---|---|
+| keep every displaced file until the end | A file that is rewritten every 2 s for 30 hours would fill the disk. |
+| keep it, but emptied | It harms a GIS that is reading it, and a backup that is a hard link. |
+| inotify's `IN_DELETE_SELF`, which comes when the last reference goes | The file has no name by then, so a kill loses it. It is silent on NFS. |
+| **a note on disk before the swap; the file is held in the books, and the launcher checks it again after 30 s and at the end** | Chosen. One function drops displaced files, whether or not anybody has crashed. |
+
+Only the last was built. What is kept is no longer a version in the name's history, where a later run's version deleted it. Its note fails the job for as long as it lies there.
+A replacement costs two more syncs, and one more reading on a thread of the launcher. A new name costs nothing.
 
 ### Runs without `--collect`
 
@@ -186,7 +202,8 @@ The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agen
 - Time stamps still say *whether* a file needs a new digest. Their values are compared in four places, none of which orders anything: a file in the launcher's folder may be a tool's if it has changed since a sharing host came; a file behind a link
   that leads out of the folder is an input if it is older than the job and was not heard; another job's manifest is read only if it has changed since the launch;
   and old books are removed after 30 days. The migration orders the dues of 0.3.0 by their stamps, as that release promised.
-- A displaced file is checked once. An `open` that the kernel has held up since before the swap, with the name already looked up, would get past that. So would any write, if the stand-in is killed between the swap and the check.
+- An `open` that the kernel holds up between its halves for over 30 s, or past the job's end, writes to a file with no name. POSIX has no call that removes a file only if nobody
+  refers to it, and none that shows such a reference, so only keeping every version for ever would end that. `mv` has the same gap, with no grace. A writer on another NFS client gets `ESTALE` by then.
 - A name that was heard but not yet entered when its host crashed is trusted at the next launch, and then replaced by the replay.
 - If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.

@@ -25,3 +25,8 @@ These were reasoned, not measured.
 Saves reuse types that also travel on links: positions, collectives, publications. Stored twins of them
 would be the same logic twice. So `tests/saves/veteran.cpp` puts each into its save and makes each show in
 its output, and a change to any of them fails the test.
+
+## The programs of 0.3.0 under 0.4.0
+
+We built the six C and C++ examples of 0.3.0 and the three whole programs of its manual against 0.4.0, and ran them and its three Python programs on `2x3`. All twelve printed the same as under 0.3.0.
+The fragments of its `api.md`, `c.md`, `programming.md` and `zarr.md` in C and C++ built and ran within a `main`. Its `two-cycles.sh` ended with status 0, through its crash. None needed a change.

@@ -74,3 +74,22 @@ Of our median machine's time, 76% is the kernel, whose cell takes 1.13 times its
 Under `storm`, with seed 332, ten crashes lost 6.1 s at the median and 10.0 at worst, which is **worse than the 4.7 s before.** Detection took 0.75 s, the fetch 0.37, the restart 0.8 and the replay 4.9. No other run checked that digest.
 
 With six of 48 machines lost for good after 5 s, and no spare, 4,000 steps took 23.2 ms each against 18.1, with the calm digest. That is 78% of the pace, and 83% without the 5.1 s that the crash cost.
+
+Under `kestrel`, one round of `f3d51cc9` (seed 341, 10,500 steps, equal digests) took 20.7 ms a step against Open MPI's 23.8: a lead of 1.15, and 66% of the roofline. Our crash lost 14.0 s, of which 13.3 were the replay. MPI's lost 18.7.
+
+## Uneven work
+
+`basin` has not run on real machines with this stencil. What is MPI's best setting there, how slow is flat MPI, and where does our time go? The target is for `quarter`, so this takes 52 machines.
+
+This time the machines were older EPYCs with AVX2 only, on which the kernel took 11.7 ns a cell. These are single runs of `f3d51cc9` under `pauses`, in ms a step. `basin` had seed 401 and 2,048 steps, and all its digests were equal.
+`wet` had seed 402, with 2,048 steps for Polder and 768 for MPI, so no run checked ours.
+
+| | Polder | Open MPI, an exchange every 16; 32; 64 | MPICH | lead |
+|---|---|---|---|---|
+| `basin` | 20.2 | 18.5; **15.4**; 17.0 | 16.6; 16.1; 17.5 | **0.76** |
+| `wet` | 43.9 | 48.7; **45.8**; 48.3 | 46.7; 46.6; 55.1 | 1.04 |
+
+**We had expected `basin` to be our best case, and it is our worst.** The median machine was useful for 51% of the time (29 to 69) and waited for 34%. MPI cuts by expected work before its first step.
+Our guess, not tested, is that our cuts need much of a 40 s run to find the water. The lead of 1.77 at `b1c2929` was over 16,000 steps. A longer run failed to launch, since the last command still held the harness's port, and flat MPI's run had not ended.
+
+On `wet` the roofline was 35.3 ms. We got 81% of it and MPI 77%, so no runtime could have led by more than 1.3.

@@ -57,3 +57,46 @@ since a spare may come after the plan. It now counts a spare if the plan knows o
 Seed 9718 halted needlessly. A machine with a full disk gave up its seat before any pod-mate had entered the first view, so none of those could deny that values had been observed. The leaver can, and its word now counts.
 
 In seed 6716 the check was wrong. It expected a resume from a halt's saves although both disks of one seat had stayed away. It now expects that only if the hosts that come have every seat's newest file.
+
+## The first long run after the redesigns
+
+At `f3d51cc9`, from seed 200000000, over 950,000 schedules passed and 61 failed before we stopped. None of these is mended in 0.4.0.
+A schedule costs about 200 ms of CPU in the release build. Its profile is flat, and no function takes 5%.
+
+| failure | seeds |
+|---|---|
+| a halt: mN cannot write to its disk: No space left on device | 200005522, 200298067, 200601232, 200633757, 200682934, 200952993 |
+| a halt: part of pod N was silent for N s: mN did not answer mN | 200006207, 200094998, 200193025, 200236492, 200263393, 200346413, 200591059, 200642886, 200655251, 200751964, 200794559, 200876494 |
+| round N was printed, beyond the stop's save at superstep N | 200008886 |
+| a resume was wrongly refused: half or more of the machines that ran the job last are not here, so they may be running it. If they are not, pass --without-majority | 200014763 |
+| Segmentation fault | 200022504, 200165375, 200275619, 200365333, 200578339, 200580178, 200648168, 200808152, 200879312 |
+| a halt: pod N is down to one machine, and no spare came | 200119083 |
+| the job resumed from superstep N, although job save N was reported | 200149587 |
+| no progress, with N agents left | 200195129, 200263364, 200265821, 200288411, 200337036, 200590427, 200718986, 200734138, 200752399, 200764356, 200827651, 200856613 |
+| a halt: pod N could not reach the control store | 200404779, 200963521 |
+| 'line N from rank N' was printed by mN and again by mN | 200558227 |
+| rank N waited N ms for a read, although no fault hit its pod | 200569931, 200802615 |
+| a halt: pod N lost both copies of what it may have observed | 200578811 |
+| a halt: mN could not reach the control store | 200659532, 200660022, 200742043, 200889737 |
+| the job ended without finishing: halted with job save N: only N of N machines came | 200713678, 200880314 |
+| pod N went back beyond a save that was reported, and no halt followed | 200773028 |
+| rank N observed afresh before round N, which was printed | 200780686, 200869690, 200949995 |
+| mN leaves with a copy of job save N | 200940775 |
+| the job resumed from superstep N, although its halt lost no copy of N | 200953348 |
+
+We traced only seeds below 200340000. The later ones about saves, observed values and repeated lines may be real losses or wrong checks, and so may 200149587.
+
+| seed | cause | a mend that is not in the release |
+|---|---|---|
+| 200022504 | An agent crashes when a pod's last machine drains and no spare suits it: `least_loaded` has nobody to choose. | A seat that nobody can take stays. The seed passed. |
+| 200008886 | By reading, workers print up to the named line while the stop settles for an earlier one. | The stop always follows the named line. The seed passed. |
+| 200005522 | A sick machine that was seated as a last resort halts the job before the evicted ones return. | It waits as a stranded pod does. The seed passed. |
+| 200006207, 200094998 | After a cut a call to the store waits 4 s, by a stale lag. Calls also try dead envoys. | Use the present lag, and skip dead ways. These passed, but 200263393 did not. |
+| 200014763, 200119083 | A check forgets first voters that never had a record, and the model lets a stranded pod's evicted machines stay away. | Both changed. The seeds passed. |
+| 200263364, 200265821, 200288411 | A hang in pods of over 16 seats. A survivor's old sum stands in for a mate that replays, so another runs ahead and drops what that one needs. | Keeping rounds up to the horizon mended one of three. Survivors with children should forget their sums: not run. |
+| 200195129 | A hang. A seat outlasts a rollback to an earlier save than it started from. | Rounds before its start are unrepeatable: not run. |
+| 200337036 | A hang. Nobody notices a broken link under a wait for causes. | Ask the root for a pulse: not run. |
+
+A seed that passes after a change is weak evidence, since its schedule may have shifted. 200149587 passed with no mend at all.
+
+One calm run on 448 real machines halted at its end, because the root asked one seat for a tally for 60 s. Reading the barrier and the links did not find the cause.

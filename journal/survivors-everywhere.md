@@ -36,7 +36,7 @@ No order of entries helps then. The same could already happen under `--local`, a
 | compare the names that the survivors and the replay write | It would spare a forecast's frames, but needs lists of names in reports and orders. Not built. |
 | **a replay that writes a file, behind a boundary that a mate has passed, takes the whole pod back** | Chosen. Agents are asked before each write anyway, for the sake of inputs. If a survivor is known to have written, all start again at once, which saves the second restart. |
 
-What a program writes before its first loop does not count, since any rollback repeats that. Writes of a static program are not heard. A replay can still undo the later write of *another pod* to the same file in a shared folder, as it always could.
+What a program writes before its first loop does not count, since any rollback repeats that. Writes of a static program are not heard. The later writes of *other pods* have [a rule of their own](replayed-changes.md).
 
 Our first version stopped the replay's workers at once. The leader then took them to be at the start, behind the pod's floor, and halted the job: the simulator found that in 2 of 900 schedules. Now they are only no longer heard.
 

@@ -45,7 +45,7 @@ Only the last two were built.
 - **The planner names the timeline.** A run with no observed values to replay begins a new one, and the image knows where each earlier one was left. So any host can tell an abandoned note, also one that returns runs later.
   The first design inferred that from its own lock file.
 - **An append in doubt is found by parsing.** Each rank notes the size and digest of its text first, and its offset afterwards. A search for the text took `1` for the end of another rank's `11`.
-- **A new process replaces its rank's file of notes.** A frozen predecessor finds that at its next sync, and ends itself, so it cannot append a second time when it wakes. It still can if it froze between that sync and the append.
+- **A new process replaces its rank's file of notes.** A frozen predecessor finds that at its next sync, and ends itself, so it cannot append a second time when it wakes.
 - **The last observed value says that all is written.** Notes go only once that is safe. Otherwise a crash at the very end would take the clean folder for a new disk.
 - **Nothing is deleted.** The end of a file may be a person's, so it is set aside.
 - **A command is refused by name,** even `mkdir -p`, since nothing tells it from `cat part >> all`.
@@ -62,9 +62,32 @@ A batch costs two syncs of the notes, and one more if it has a step back.
 - A file that the user copied to a new disk, without its notes, already had the batch that was under way. Such a batch is now in doubt.
 - An empty file may take the place of one that is lost for good. In 1 of 20 runs a rank took for that what another was just putting back, and lines were lost. It now counts only after a refusal that named it.
 
+## The job's record names the notes
+
+Notes beside the files cannot tell of their own absence. Four cases ended with status 0 and files from an abandoned timeline, and `tests/mpi/test_mpi_traces.py` showed each:
+a folder that was first used after the save, with the starting folder on a lost disk; notes that the user deleted; a command noted only on an absent host; and a crash amid the final removal of the notes.
+
+| option | verdict |
+|---|---|
+| a job save before a folder's first use | a worker cannot ask for one, it would cost a save of all ranks, and `--accept-older-save` goes behind it |
+| a list in each machine's folder of the job | it is lost with the same host as the notes |
+| put the notes themselves into the cause log | turned down above, for their size |
+| **a *trace* of each batch as an observed value, which the planner keeps when it drops the log** | built. A batch already waits for its causes, so it costs no further sync |
+
+The record keeps one trace for each notebook, the last, so its size does not grow with the run or with ranks that share a folder. The rank that left it must find that notebook, or the resume is refused.
+Asking whether *any* rank finds it would refuse less often on unshared disks, but needs a boundary that the first execution did not have.
+A lost disk and deleted notes look alike, so both are refused, although the first is often harmless. Notebooks are renamed before they are removed, so that half of one never passes for the whole.
+
+A frozen process could append once more when it woke, if it had frozen between its last check and the append. It now holds a lock over both, which its successor waits for.
+Waiting for the lock of the whole batch would have been simpler, but that covers the syncs, where a process that is paused at random mostly is.
+
+Reading for this also showed that a resume from a halt's saves began a new timeline if it had no values to replay. Timelines part at a superstep of the job, and those saves lie elsewhere, so changes from before a save could have been taken back. Such a resume now stays on its timeline.
+
 ## What is left
 
-- A resume finds notes through the starting folder, through its save, or when the program looks into their folder. If none of the three leads there, files from after the save stay.
+- Under `--protect off` no observed value reaches a disk, so there are no traces. Nor has a backup of the job's folder the later ones.
+- NFS takes a silent client's locks away. Nothing then stops a machine that wakes from finishing its write.
+- A closed file that the user deletes between two runs is absent to all ranks but its writer. We count that as the user's change: an unbroken run would see the same.
 - A host that has a folder as part of its own disk, while others mount only that folder, keeps its notes out of their sight. They refuse to go on with those files.
 - A file that several ranks write on an unshared disk is lost with that disk, and the job fails by name. Each rank could bring its own lines, but nothing stops one from appending before another has done so.
 - No test has met NFS, or a real power cut.

@@ -9,7 +9,11 @@ from pathlib import Path
 import pytest
 
 from local_cluster import Job
+from sanitizers import no_sanitizer_report, report_folder  # noqa: F401
 from scripted import PYTHON_ENV, script
+
+# Each takes a minute or more to set up, so all the tests that use it run in one process.
+LONG_FIXTURES = {"calm_forecast", "recorded", "serial_wet_forecast"}
 
 
 def pytest_addoption(parser):
@@ -36,8 +40,13 @@ def pytest_configure(config):
         os.sched_setaffinity(0, cores[first:][:share])
 
 
+@pytest.hookimpl(tryfirst=True)  # before xdist reads the groups
 def pytest_collection_modifyitems(items):
     """Starts the long tests first, so that none runs on alone after all the others."""
+    for item in items:
+        for name in LONG_FIXTURES.intersection(item.fixturenames):
+            item.add_marker(pytest.mark.xdist_group(name))
+            item.add_marker(pytest.mark.long)
     items.sort(key=lambda item: item.get_closest_marker("long") is None)
 
 

@@ -3,6 +3,8 @@
 
 #include "polder/core.hpp"
 
+#include <map>
+
 namespace polder::core {
 
 // Each save calls `list`, after the `fill` of keep_in_saves, and holds those bytes. They are whole
@@ -20,5 +22,8 @@ std::optional<std::vector<std::byte>> last_observed(Worker& worker);
 
 // Equal in runs that go the same way. Each run that observes afresh from its save on has a new one.
 std::uint64_t timeline(Worker& worker);
+
+// The traces (model/traces.hpp) that any worker has left in the job's earlier runs.
+std::map<std::string, std::string> earlier_traces(Worker& worker);
 
 }  // namespace polder::core

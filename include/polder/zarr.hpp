@@ -23,8 +23,13 @@ std::string dtype_of() {
 
 struct ReadOptions {
   std::optional<Index> frame;  // which frame, if the stored array has one more dimension
-  bool fill_missing = false;   // whether a missing chunk stands for the fill value, or is an error
-  bool as_stored = false;  // whether to pass over a scale, an offset and marks of missing values
+  // A missing chunk stands for the fill value. It is off because the store could be half of a copy.
+  // Turn it on if its writer leaves out empty chunks (journal/assumptions.md).
+  bool fill_missing = false;
+  // Passes over a scale, an offset and marks of missing values. It is off so that the values are
+  // those that xarray shows. Turn it on to unpack them yourself
+  // (journal/bugs/zarr-input-ignores-scale-factor.md).
+  bool as_stored = false;
 };
 
 // Fills an array from the stored one at `path`, of the same extents, and declares that an input.

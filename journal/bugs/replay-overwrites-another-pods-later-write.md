@@ -1,12 +1,16 @@
-# A replay overwrites another pod's later write
+# A replay overwrote another pod's later write
 
-**Open.** Found by reading, while [survivors](../survivors-everywhere.md) were extended to all launchers. All releases have it.
+**Found by** reading, while [survivors](../survivors-everywhere.md) were extended to all launchers. All releases before 0.4.0 have it.
 
-**How it shows.** Two pods share a folder. One writes a file in superstep 0, and the other writes it again in superstep 1. The first pod then crashes, and replays both supersteps.
-The job ends with status 0, and the file has the bytes of superstep 0. `tests/faults/test_shared_files.py` shows it.
+**How it showed.** Two pods share a folder. One writes a file in superstep 0, and the other writes it again in superstep 1. The first pod then crashes, and replays both supersteps.
+The job ended with status 0, and the file had the bytes of superstep 0.
 
-**Cause.** A replay does again whatever the program does outside Polder, and the other pod does not roll back.
+**Cause.** A replay did again whatever the program does outside Polder, and the other pod does not roll back.
 
-**Until it is fixed,** let only one pod write any part of a file.
+**Fix.** [A replay does not repeat a change that a later one has followed](../replayed-changes.md).
 
-**A design.** Each write is already heard with its position. A note beside the file could hold the newest position that wrote it, and a replayed write from before that would go to a scratch copy.
+**Cost.** Up to 0.5 ms for a superstep that changes a file.
+
+**Test.** `tests/faults/test_shared_files.py` and `tests/launch/test_replayed_files.py`.
+
+**Not covered.** [Edits that are not heard](replay-repeats-unheard-edits.md).

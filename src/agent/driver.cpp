@@ -418,8 +418,11 @@ void Driver::perform(effect::StartWorker effect) {
   memory_watch_.make_room_for_workers();
   const Seat seat =
       Seating(options_.settings.shape, options_.settings.machines).seat_of(effect.rank);
-  workers_.start(effect.rank, results_ ? results_->admit(effect.rank, seat, machine_->status())
-                                       : std::map<std::string, std::string>());
+  const Status status = machine_->status();
+  std::map<std::string, std::string> variables;
+  if (results_) variables = results_->admit(effect.rank, seat, status);
+  inputs_.admit(effect.rank, status, variables);
+  workers_.start(effect.rank, std::move(variables));
   if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
 }
 
@@ -478,6 +481,7 @@ void Driver::perform(effect::Exit effect) {
   has_news_ = true;
   workers_.stop_all();
   if (results_) results_->close(ending_);
+  if (ending_ && ending_->outcome == Outcome::kFinished) inputs_.note_finish();
   once_printed_ = std::move(effect.once_printed);
   if (!ending_) output_.abandon();  // the next root prints them
   if (ending_ && ending_->outcome != Outcome::kUnknown) control_->close_to_newcomers();

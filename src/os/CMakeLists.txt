@@ -26,6 +26,7 @@ add_library(
   polder_os STATIC
   compression/cell_store.cpp
   compression/packing.cpp
+  files/entry_log.cpp
   files/file_stamp.cpp
   files/files.cpp
   files/folder_listing.cpp
@@ -50,6 +51,7 @@ add_library(
   net/tls.cpp
   process/process.cpp
   process/spawn.cpp)
-target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads PRIVATE OpenSSL::SSL)
+target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads
+                                PRIVATE OpenSSL::SSL PkgConfig::xxhash)
 # Asio 1.22 would pick its allocator by the order of each file's includes, and so mix new with free.
 target_compile_definitions(polder_os PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -26,4 +26,8 @@ std::uint64_t timeline(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).agent_.circumstances().timeline;
 }
 
+Traces earlier_traces(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).agent_.earlier_traces();
+}
+
 }  // namespace polder::core

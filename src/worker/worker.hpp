@@ -127,6 +127,7 @@ class Worker : public core::Worker {
   friend void core::load_saved_pages(core::Worker& worker);
   friend std::optional<std::vector<std::byte>> core::next_observed(core::Worker& worker);
   friend std::optional<std::vector<std::byte>> core::last_observed(core::Worker& worker);
+  friend Traces core::earlier_traces(core::Worker& worker);
   friend std::uint64_t core::timeline(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };

@@ -8,7 +8,6 @@ from local_cluster import SANITIZER, program, wait_until
 def slow_disks(while_there):
     return {
         "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
         "HELD_SYNCS_WHILE": str(while_there),
     }
 

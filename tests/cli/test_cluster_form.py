@@ -111,7 +111,6 @@ def test_a_wrong_key_is_refused_and_sigterm_drains(start_machine, dawdler, tmp_p
 def test_a_host_whose_disk_hangs_exits_with_0_at_the_finish(start_machine, dawdler, tmp_path):
     held = {
         "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
         "HELD_SYNCS_WHILE": str(tmp_path / "hung"),
         "HELD_SYNCS_OF": "/machine2/record",
     }
@@ -192,7 +191,6 @@ def is_pending(pid, number):
 def test_a_slow_machine_gives_its_ranks_to_a_spare_and_stands_by(start_machine, dawdler):
     """The first three keep the store, so the fourth is the one that may go."""
     slow = {"LD_PRELOAD": f"{program('libslow_cores.so')} {SANITIZER or ''}"}
-    slow["ASAN_OPTIONS"] = "verify_asan_link_order=0"
     machines = [start_machine(number, machines=4) for number in range(3)]
     machines.append(start_machine(3, machines=4, env=slow))
     machines.append(start_machine(4, "--standby", machines=4))

@@ -50,7 +50,6 @@ class Counter:
         env = PYTHON_ENV | {
             **more,
             "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-            "ASAN_OPTIONS": "verify_asan_link_order=0",
             "HELD_SYNCS_WHILE": str(self.slow_disks),
         }
         return self._start_job(options, *self._command, directory=self._folder / "job", env=env)

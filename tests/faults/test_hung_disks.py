@@ -24,7 +24,6 @@ def start(start_job, tmp_path, monkeypatch):
     def start(options, held):
         env = PYTHON_ENV | {
             "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-            "ASAN_OPTIONS": "verify_asan_link_order=0",
             "HELD_SYNCS_WHILE": str(tmp_path / "hung"),
             "HELD_SYNCS_OF": held,
         }

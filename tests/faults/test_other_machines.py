@@ -1,12 +1,16 @@
 """A halted job goes on with another number of machines, to the same bits."""
 
+import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from faults.injuries import crash, members, polder, wait_for_halt, wait_until_whole, wipe
 from faults.mixer import Mixer
 from local_cluster import program, run_serial
+
+WET = "--synthetic wet --cells 256 --steps 30000".split()
 
 
 def stop(job, superstep):
@@ -62,18 +66,26 @@ def test_an_archive_alone(start_job, tmp_path):
     assert second.status()["resumed_from"] == saved and second.directory != first.directory
 
 
-@pytest.mark.long
+@pytest.fixture(scope="module")
+def serial_wet_forecast(tmp_path_factory):
+    """The scalar loop's folder and future result. It takes the time that the jobs leave idle."""
+    out = tmp_path_factory.mktemp("serial")
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(19,)) as beside:
+        yield out, beside.submit(run_serial, *WET, "--out", out)
+
+
 @pytest.mark.parametrize("before, after", [(6, 8), (8, 6)])
-def test_a_forecast_steps_on_all_the_new_machines(start_job, tmp_path, before, after):
-    arguments = "--synthetic wet --cells 256 --steps 30000".split()
-    forecast = [program("polder-flood"), *arguments, "--out", tmp_path / "out"]
+def test_a_forecast_steps_on_all_the_new_machines(
+    start_job, tmp_path, serial_wet_forecast, before, after
+):
+    forecast = [program("polder-flood"), *WET, "--out", tmp_path / "out"]
     directory = tmp_path / "job"
     saved = stop(start_job(f"--shape 2x4 --local {before}", *forecast, directory=directory), 10)
     job = start_job(f"--shape 2x4 --local {after} --summary", *forecast, directory=directory)
     result = job.finish()
     useful = re.findall(r"^  m\d+ +([\d.]+) ", result.stderr, re.MULTILINE)
     assert len(useful) == after and all(float(share) > 0 for share in useful)
-    serial = run_serial(*arguments, "--out", tmp_path / "serial")
-    assert result.digest == serial.digest and job.status()["resumed_from"] == saved
-    for file in [*tmp_path.glob("serial/*.csv"), *tmp_path.glob("serial/*.tif")]:
+    out, serial = serial_wet_forecast
+    assert result.digest == serial.result().digest and job.status()["resumed_from"] == saved
+    for file in [*out.glob("*.csv"), *out.glob("*.tif")]:
         assert (tmp_path / "out" / file.name).read_bytes() == file.read_bytes()

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 
 import pytest
 
@@ -82,9 +81,7 @@ def test_lines_in_a_file_survive_a_power_cut(mount_disks, start_job, tmp_path, m
 
 def test_these_cuts_would_show_a_missing_sync(blackouts):
     _, start, cut_power = blackouts
-    # AddressSanitizer would refuse to run behind a preloaded library.
-    options = f"ASAN_OPTIONS=verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}"
-    job = start(prefix=["env", options, "eatmydata"])
+    job = start(prefix=["eatmydata"])
     wait_until_whole(job, saved=9)
     cut_power(job)
     assert not wait_until_whole(start(), saved=9)["resumed_from"]

@@ -1,35 +1,270 @@
-"""Workers of several pods write one file in a folder that they share."""
+"""Workers of several pods change one file in a folder that they share.
+
+Rank 3 is in the pod that crashes, and rank 0 in the one that goes on.
+"""
+
+import textwrap
 
 import pytest
 
 from local_cluster import wait_until
 from scripted import PYTHON_ENV, script
 
-TAKES_TURNS = """
-    import os, pathlib, time
-    for step in job.supersteps(3):
-        if (step.number, job.rank) in [(0, 3), (1, 0)]:
-            pathlib.Path("table").write_text(f"superstep {step.number}")
-        while step.number == 2 and not os.path.exists("go"):
-            pathlib.Path(f"arrived-{job.rank}").touch()
-            time.sleep(0.01)
+PRELUDE = """
+import os, shutil, subprocess, sys, time
+from pathlib import Path
+
+def write(name, text, mode="w", at=None):
+    with open(name, mode) as file:
+        if at is not None:
+            file.seek(at)
+        file.write(text)
+
+def gate(name):
+    os.write(2, f"at the gate {name}: rank {job.rank}\\n".encode())
+    while not os.path.exists(f"../{name}"):
+        time.sleep(0.01)
+
+os.chdir("out")
 """
 
 
+class Folder:
+    def __init__(self, start_job, path):
+        self.start_job = start_job
+        self.path = path
+        (path / "out").mkdir()
+
+    def start(self, body, save_every=1000):
+        options = f"--save-every job={save_every} --save-every pod=1000"
+        command = script(self.path, PRELUDE + textwrap.dedent(body))
+        self.job = self.start_job(
+            f"--shape 2x3 --local 6 --spares 1 --dead-after 20 {options}",
+            *command,
+            env=PYTHON_ENV,
+            directory=self.path / "job",
+        )
+        return self.job
+
+    def await_gate(self, name, ranks=6):
+        wait_until(lambda: self.job.stderr.count(f"at the gate {name}:") >= ranks, name)
+
+    def open(self, gate):
+        (self.path / gate).touch()
+
+    def crash(self):
+        status = self.job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
+        before = status["pods"][1]["rollbacks"]
+        self.job.signal_machine(next(one for one in status["machines"] if one["pod"] == 1))
+        self.job.wait_for(lambda now: now["pods"][1]["rollbacks"] > before)
+
+    def finish(self):
+        """Returns all files' texts, and None for each folder."""
+        assert self.job.finish().status == 0, self.job.stderr
+        assert not [*self.path.rglob(".polder-changes-*")]
+        out = self.path / "out"
+        return {
+            str(path.relative_to(out)): None if path.is_dir() else path.read_text()
+            for path in out.rglob("*")
+        }
+
+
 @pytest.fixture
-def table_after_a_crash(start_job, tmp_path, monkeypatch):
+def folder(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    options = "--shape 2x3 --local 6 --spares 1 --save-every job=1000 --save-every pod=1000"
-    job = start_job(options, *script(tmp_path, TAKES_TURNS), env=PYTHON_ENV)
-    wait_until(lambda: len(list(tmp_path.glob("arrived-*"))) == 6, "the last superstep")
-    status = job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
-    job.signal_machine(next(one for one in status["machines"] if one["pod"] == 1))
-    job.wait_for(lambda now: now["pods"][1]["rollbacks"])
-    (tmp_path / "go").touch()
-    assert job.finish().status == 0, job.stderr
-    return (tmp_path / "table").read_text()
+    return Folder(start_job, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="a replay overwrites another pod's later write")
-def test_the_later_write_stands(table_after_a_crash):
-    assert table_after_a_crash == "superstep 1"
+EACH_KIND = """
+    for step in job.supersteps(4):
+        turn = (step.number, job.rank)
+        if turn == (0, 3):
+            for name in "overwritten", "extended", "edited", "removed", "renamed", "read":
+                write(name, "first")
+            assert Path("overwritten").read_text() == "first"
+            assert os.path.getsize("removed") == 5
+            write("log", "a", "a")
+            write("swapped.tmp", "first")
+            os.chmod("swapped.tmp", 0o644)
+            os.replace("swapped.tmp", "swapped")
+            assert Path("swapped").read_text() == "first" and not os.path.exists("swapped.tmp")
+            Path("made-later").unlink(missing_ok=True)
+            assert not os.path.exists("made-later")
+            for old in Path().glob("frame-*"):
+                old.unlink()
+            subprocess.run("echo first >by-child; grep -q first by-child", shell=True, check=True)
+            os.mkdir("staged")
+            write("staged/part", "first")
+            shutil.rmtree("emptied", ignore_errors=True)
+            os.mkdir("emptied")
+            write("emptied/own", "first")
+            held = open("held", "w")
+        if turn == (1, 3):
+            assert Path("read").read_text() == "first"
+            held.write("first")
+            held.close()
+        if turn == (1, 4):
+            write("edited", "T", "r+", at=4)
+        if turn == (1, 0):
+            for name in "overwritten", "made-later", "frame-1", "by-child", "emptied/new":
+                write(name, "later")
+            write("extended", ", later", "a")
+            write("edited", "F", "r+")
+            os.remove("removed")
+            os.rename("renamed", "new-name")
+            write("log", "b", "a")
+            write("swapped.tmp", "later")
+            os.replace("swapped.tmp", "swapped")
+            os.rename("staged", "published")
+        if turn == (2, 3):
+            write("log", "c", "a")
+            assert Path("overwritten").read_text() == "later"
+        if turn == (2, 0):
+            write("read", "later")
+            write("held", "later")
+        if step.number == 3:
+            write(f"../arrived-{os.getpid()}", "")
+            gate("go")
+        if turn == (3, 3):
+            write("log", "d", "a")
+"""
+
+
+def test_each_later_change_stands_through_two_replays(folder):
+    folder.start(EACH_KIND)
+    for arrivals in 6, 9:
+        wait_until(
+            lambda: len([*folder.path.glob("arrived-*")]) == arrivals
+            or folder.job.launcher.poll() is not None,
+            "the last superstep",
+        )
+        folder.crash()
+    folder.open("go")
+    later = "overwritten swapped made-later frame-1 by-child emptied/new read held".split()
+    assert folder.finish() == {
+        **dict.fromkeys(later, "later"),
+        **dict.fromkeys(["new-name", "published/part", "emptied/own"], "first"),
+        **dict.fromkeys(["published", "emptied"]),
+        "extended": "first, later",
+        "edited": "FirsT",
+        "log": "abcd",
+    }
+
+
+@pytest.mark.parametrize("restart", ["crash", "resume"])
+def test_the_way_back_to_a_save_empties_no_file_that_others_have_filled(folder, restart):
+    body = """
+        if job.rank == 3:
+            table = open("table", "w+b", buffering=0)
+            table.write(b"......")
+            cells = np.memmap("table", mode="r+")
+        for step in job.supersteps(5):
+            if step.number == 1 and job.rank in (0, 4):
+                write("table", str(job.rank), "r+", at=job.rank)
+            if step.number == 4:
+                gate("go")
+                if job.rank == 3:
+                    os.pwrite(table.fileno(), b"3", 3)
+                    cells[5] = ord("5")
+    """
+    job = folder.start(body, save_every=2)
+    folder.await_gate("go")
+    job.wait_for(lambda now: (now["saved"] or 0) >= 2)
+    if restart == "crash":
+        folder.crash()
+    else:
+        job.kill()
+        folder.start(body, save_every=2)
+    folder.open("go")
+    assert folder.finish() == {"table": "0..345"}
+
+
+def test_a_part_that_was_never_written_is_written_behind_a_pod_that_ran_ahead(folder):
+    (folder.path / "out/table").write_text("..")
+    body = """
+        job.array("row", (6,), np.int8, halo=1, access=polder.Access.CLOSED)
+        for step in job.supersteps(3):
+            if (step.number, job.rank) == (1, 5):
+                write("table", "", "r+")
+                gate("go")
+                write("table", "5", "r+", at=1)
+            if (step.number, job.rank) == (2, 0):
+                write("table", "0", "r+")
+                gate("go")
+    """
+    folder.start(body)
+    folder.await_gate("go", ranks=2)
+    folder.crash()
+    folder.open("go")
+    assert folder.finish() == {"table": "05"}
+
+
+def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(folder):
+    body = """
+        for step in job.supersteps(5):
+            if (step.number, job.rank) in [(0, 3), (1, 0), (3, 0)]:
+                write("table", f"superstep {step.number}")
+            if (step.number, job.rank) == (2, 3):
+                write("copy", Path("table").read_text())
+            if step.number == 4:
+                gate("go")
+    """
+    job = folder.start(body)
+    folder.await_gate("go")
+    folder.crash()
+    assert job.finish().status == 1
+    assert f"a replay needs {folder.path}/out/table as it was" in job.stderr
+    folder.open("go")
+    folder.start(body)
+    assert folder.finish() == {"table": "superstep 3", "copy": "superstep 1"}
+
+
+def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_is_right(folder):
+    body = """
+        for step in job.supersteps(6):
+            if (step.number, job.rank) == (4, 3):
+                with open("table", "w") as table:
+                    table.write("first")
+                    if os.path.exists("../crashed"):
+                        gate("close")
+            if step.number == 5:
+                gate("go")
+                if job.rank == 0:
+                    write("table", "later")
+                    Path("../close").touch()
+    """
+    job = folder.start(body, save_every=3)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 3)
+    folder.open("crashed")
+    folder.crash()
+    folder.await_gate("close", ranks=1)
+    folder.open("go")
+    assert job.finish().status == 1
+    assert f"{folder.path}/out/table may be wrong" in job.stderr
+    assert job.status()["saved"] == 3
+    folder.start(body, save_every=3)
+    assert folder.finish() == {"table": "later"}
+
+
+@pytest.fixture
+def edited_through_open_files(folder):
+    (folder.path / "out/table").write_text(".")
+    body = """
+        table = os.open("table", os.O_WRONLY)
+        for step in job.supersteps(3):
+            if (step.number, job.rank) in [(0, 3), (1, 0)]:
+                os.pwrite(table, b"%d" % step.number, 0)
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(body)
+    folder.await_gate("go")
+    folder.crash()
+    folder.open("go")
+    return folder.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="a replay repeats edits that nobody hears")
+def test_the_later_edit_through_an_open_file_stands(edited_through_open_files):
+    assert edited_through_open_files == {"table": "1"}

@@ -220,6 +220,7 @@ def test_a_failed_forecast_leaves_none_of_the_last_one_beside_its_tables(tmp_pat
 
 
 @pytest.mark.parametrize("step", ["", STEP])
+@pytest.mark.long
 def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job, step):
     duration = 5 * LONG  # as it must outlast the seconds between two showings, on a fast host too
     path, out = scenario(tmp_path, "out", f"duration = {duration}\n{step}"), tmp_path / "out"
@@ -544,6 +545,7 @@ def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step
     assert resumed.finish().digest == expected
 
 
+@pytest.mark.long
 def test_the_example_of_two_cycles(tmp_path):
     """On cells of 16 m."""
     run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path), 4)

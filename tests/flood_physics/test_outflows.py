@@ -366,6 +366,18 @@ def test_a_second_river_needs_an_outflow_too(lab, slope, ridge, bumps):
     assert stated_slopes(lab.run(grid, **scenario | dict(outflow=[EAST])))
 
 
+def test_a_valley_that_gets_only_rain_fills_behind_a_wall_as_behind_high_ground(lab):
+    grid, scenario = two_valleys(0.002, 3)
+    scenario |= dict(inflow=[], rain=[dict(rate=100, box=[0, 0, 1180, 410])], duration=1800)
+    dam = (grid.x > 1180) & (grid.y > 205)
+    wall, ground = (
+        lab.run(grid, **scenario | dict(terrain=np.where(dam, top, scenario["terrain"]))).depth
+        for top in (np.nan, 40)
+    )
+    assert wall[(grid.x == 1175) & (grid.y == 305)] > 0.2
+    assert wall[~dam] == pytest.approx(ground[~dam], abs=0.001)
+
+
 @pytest.mark.parametrize("edge, sides", [("north", 0.02), ("west", 0.02), ("west", 0)])
 @pytest.mark.parametrize(
     "water", [dict(inflow=[dict(box=[0, 100, 10, 200], discharge=20)]), dict(rain=[dict(rate=9)])]

@@ -4,15 +4,21 @@
 
 #include "agent/drill/network_faults.hpp"
 #include "agent/inputs/ledger/ledger.hpp"
+#include "agent/output/kept_lines.hpp"
 #include "agent/output/report.hpp"
+#include "agent/results/request_file.hpp"
+#include "cli/remote/survey.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/remote/transport/stand_in.hpp"
 #include "control/discovery/greeting.hpp"
 #include "model/codec.hpp"
 #include "os/ipc/envelope.hpp"
 #include "os/net/connect.hpp"
+#include "protocol/membership/offices.hpp"
 #include "protocol/messages/letter.hpp"
 #include "protocol/saves/image.hpp"
+#include "protocol/store/store_letters.hpp"
+#include "stencil/saved_form.hpp"
 #include "worker/arrays/catalog.hpp"
 #include "worker/loops/loop_stack.hpp"
 #include "worker/rounds/boundaries.hpp"
@@ -46,17 +52,19 @@ void check_report(const Frame& frame) {
 // A type that is a part of one of these needs no entry.
 constexpr std::array kChecks{
     // Between machines.
-    check<Hello>, check<Letter>, check<control::Greeting>,
+    check<Hello>, check<Letter>, check<store::Letter>, check<control::Greeting>,
+    check<stencil::PlannerTree::Note>,
     // Between a worker and its agent.
     check<Envelope>, check<FromWorker>, check<ToWorker>,
     // In the store.
-    check<Volunteer>, check<Plan>, check<Opening>, check<Roll>, check<inputs::Ledger>,
+    check<Volunteer>, check<Plan>, check<Opening>, check<Roll>, check<Offices>, check<Ending>,
+    check<inputs::Ledger>,
     // In saves.
     check<Image>, check<DiskRecord>, check<SaveFile>, check<worker::Declaration>,
-    check<worker::LoopFrame>, check<worker::Boundaries::Control>,
+    check<worker::LoopFrame>, check<worker::Boundaries::Control>, check<stencil::SavedHeader>,
     // For the command.
     check_report, check<NetworkFaults>, check<remote::Assignment>, check<remote::Request>,
-    check<remote::News>};
+    check<remote::News>, check<remote::Survey>, check<results::Instructions>, check<LineOrigin>};
 
 }  // namespace
 

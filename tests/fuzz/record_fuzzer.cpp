@@ -1,11 +1,7 @@
 // Any bytes, in a file of any format whose checksums hold, are read as a record and as a save's
 // label, or are Malformed.
-#include <unistd.h>
-
-#include <fstream>
-
 #include "agent/disk/stored_form.hpp"
-#include "model/codec.hpp"
+#include "harness.hpp"
 #include "os/files/files.hpp"
 #include "os/files/frame_file.hpp"
 
@@ -24,26 +20,20 @@ void set_version(const std::filesystem::path& path, char version) {
   std::ofstream(path) << file.replace(kFrontChecksumAt, sizeof checksum, encode(checksum).header);
 }
 
-void read_or_refuse(auto read, const std::filesystem::path& path) try {
-  read(path);
-} catch (const Malformed&) {
-  return;
-}
-
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  const std::filesystem::path folder = "/dev/shm/polder-record-" + std::to_string(::getpid());
-  const std::filesystem::path record = folder / "record";  // a label of format 1 depends on it
-  const std::string bytes(reinterpret_cast<const char*>(data), size);
-  create_directories(folder / "saves");
+  const fuzz::Folder folder;
+  const std::filesystem::path record = folder.path() / "record";  // a label of format 1 needs it
+  const std::filesystem::path save = folder.path() / "saves/file";
+  const std::string bytes(fuzz::text_of(data, size));
+  create_directories(save.parent_path());
   write_frame_file(record, bytes, {bytes, {}});
-  create_hard_link(record, folder / "saves/file");
+  create_hard_link(record, save);
   for (const char version : {'\3', '\2', '\1'}) {
     set_version(record, version);
-    read_or_refuse(read_record_file, record);
-    read_or_refuse(read_save_label, folder / "saves/file");
+    fuzz::passes<Malformed>([&] { read_record_file(record); });
+    fuzz::passes<Malformed>([&] { read_save_label(save); });
   }
-  remove_all(folder);
   return 0;
 }

@@ -119,6 +119,30 @@ def test_a_resume_writes_otherwise_only_after_a_change(start_job, tmp_path, name
     assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
 
 
+def test_without_protection_a_new_run_observes_afresh_and_drops_later_frames(start_job, tmp_path):
+    body = """
+        a = job.array("a", 600, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", ["time", "x"])
+        output.write()
+        for value in [1, 2] if job.observe(lambda: os.path.exists("gate")) else [10]:
+            for step in job.once():
+                step.update(a)[...] = value
+            output.write()
+        stand("gate")
+    """
+    (tmp_path / "gate").touch()
+    flags = "--shape 2x2 --local 2 --protect off"
+    command = gated(tmp_path, body)
+    job = start_job(flags, *command, env=PYTHON_ENV)
+    await_ranks(tmp_path, "gate", range(4))
+    job.kill()
+    (tmp_path / "gate").unlink()
+    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0].tolist() == [0, 1, 2]
+    again = start_job(flags, *command, directory=job.directory, env=PYTHON_ENV)
+    assert again.finish().status == 0, again.stderr
+    assert zarr.load(str(tmp_path / "out.zarr/a")).tolist() == [[0] * 600, [10] * 600]
+
+
 def cut_power_at_gate(job, folder, saved):
     wait_until((folder / "arrived").exists, "the gate")
     job.wait_for(lambda status: status["saved"] == saved, "the job save")

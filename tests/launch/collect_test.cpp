@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <thread>
@@ -11,9 +12,26 @@
 #include "agent/results/books.hpp"
 #include "cli/remote/results/file_receiver.hpp"
 #include "cli/remote/results/file_sender.hpp"
+#include "cli/remote/results/launcher_results.hpp"
 #include "cli/remote/results/marks.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+
+namespace {
+bool is_like_nfs = false;  // which knows no flags of a rename
+std::function<void(const char*from, const char*to)> before_rename, after_rename;
+}  // namespace
+
+// Takes the place of the C library's, so that a test can act between two steps of a replacement.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int renameat2(int from_folder, const char* from, int to_folder, const char* to,
+                         unsigned flags) noexcept {
+  if (is_like_nfs && flags != 0) return errno = EINVAL, -1;
+  if (before_rename) before_rename(from, to);
+  if (::syscall(SYS_renameat2, from_folder, from, to_folder, to, flags) < 0) return -1;
+  if (after_rename) after_rename(from, to);
+  return 0;
+}
 
 namespace polder::remote {
 namespace {
@@ -241,7 +259,9 @@ TEST_F(SharedFolderTest, EachKindOfWriteAfterTheLookGetsItsNameBack) {
   const auto expect_overtaken = [&](const auto& tool, const std::string& text) {
     const FoundFile found = look_at(file_);
     tool();
-    EXPECT_THROW(replace(found, copy), Overtaken);
+    Replacement replacement{job_.job, "file", found, look_at(copy)};
+    EXPECT_THROW(replacement.perform(here_), Overtaken);
+    EXPECT_THAT(replacement.settle(here_), IsEmpty());
     EXPECT_EQ(read_file(file_), text);
     EXPECT_EQ(read_file(copy), "copy");
   };
@@ -254,6 +274,97 @@ TEST_F(SharedFolderTest, EachKindOfWriteAfterTheLookGetsItsNameBack) {
   expect_overtaken([&] { open.open(file_); }, "yesterdax");
   fs::remove(file_);
   expect_overtaken([&] { write(file_, "new"); }, "new");
+}
+
+// The parameter says whether the launcher's folder is like NFS.
+class ReplacementTest : public SharedFolderTest, public testing::WithParamInterface<bool> {
+ protected:
+  ReplacementTest() { is_like_nfs = GetParam(); }
+  ~ReplacementTest() override {
+    is_like_nfs = false;
+    before_rename = after_rename = nullptr;
+  }
+
+  // After the receiver's last look at the file.
+  void write_just_before_the_swap() {
+    before_rename = [this, is_done = false](const char*, const char*) mutable {
+      if (!std::exchange(is_done, true)) write(file_, "by a tool");
+    };
+  }
+
+  // Of a launcher whose job has finished. The host has run no rank, so its debts are waived.
+  std::string verdict() const {
+    RunOptions options;
+    options.shape = "1";
+    options.directory = top_ / "job";
+    options.collect = here_;
+    JobStatus status;
+    status.machines.emplace_back().report.status.job = job_.job;
+    status.machines[0].report.status.run = job_.run;
+    write(LauncherManifest(here_, job_).directory() / "do-without", "");
+    LauncherResults results(options, order_.run);
+    results.follow(status);
+    return results.find_fault();
+  }
+
+  void expect_a_failure_until_it_is_removed(const std::string& bytes) const {
+    const std::string fault = verdict();
+    const std::vector<std::string> names = collected();
+    const auto kept =
+        std::ranges::find(names, bytes, [&](const auto& name) { return read_file(here_ / name); });
+    ASSERT_NE(kept, names.end());
+    EXPECT_THAT(fault, testing::HasSubstr(*kept));
+    EXPECT_EQ(verdict(), fault);
+    fs::remove(here_ / *kept);
+    EXPECT_THAT(verdict(), testing::Not(testing::HasSubstr(*kept)));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReplacementTest, testing::Bool());
+
+TEST_P(ReplacementTest, AnUnchangedFileIsDroppedInTheEnd) {
+  const Descriptor old(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+  collect();
+  EXPECT_EQ(verdict(), "");
+  EXPECT_EQ(stamp_of(old).value().links, 0);
+  EXPECT_THAT(collected(), ElementsAre("file"));
+}
+
+// O_PATH is the first half of an open: it finds the file, and no lease shows it.
+TEST_P(ReplacementTest, AnOpenThatWasHeldUpPastTheSwapLosesNothing) {
+  const Descriptor found(::open(file_.c_str(), O_PATH | O_CLOEXEC));
+  collect();
+  std::ofstream("/proc/self/fd/" + std::to_string(found.get())) << "by a tool";
+  expect_a_failure_until_it_is_removed("by a tool");
+  EXPECT_EQ(read_file(file_), "copy");
+}
+
+TEST_P(ReplacementTest, AReceiverThatIsKilledAfterTheSwapLosesNothing) {
+  const auto collect_and_die = [&] {
+    write_just_before_the_swap();
+    after_rename = [&](const char* from, const char* to) {
+      if (from == file_ || to == file_) ::raise(SIGKILL);
+    };
+    collect();
+  };
+  EXPECT_EXIT(collect_and_die(), testing::KilledBySignal(SIGKILL), "");
+  collect();
+  expect_a_failure_until_it_is_removed("by a tool");
+  EXPECT_EQ(read_file(file_), "copy");
+}
+
+TEST_P(ReplacementTest, AWriteToTheCopyBeforeItIsSwappedBackIsKept) {
+  write_just_before_the_swap();
+  before_rename = [this, first = before_rename](const char* from, const char* to) {
+    first(from, to);
+    if (!fs::exists(file_) || read_file(file_) != "copy") return;
+    const auto time = fs::last_write_time(file_);
+    write(file_, "more");
+    fs::last_write_time(file_, time);
+  };
+  try_to_collect();
+  expect_a_failure_until_it_is_removed("more");
+  EXPECT_EQ(read_file(file_), "by a tool");
 }
 
 TEST_F(CollectTest, AFileThatThereWasNoTimeToSealIsOpenEnded) {

@@ -32,6 +32,12 @@ History copied(std::initializer_list<Version> versions) {
   return history;
 }
 
+TEST(PlaceTest, ADamagedOneMayStartAloneWithNoSeat) {
+  Place damaged = at(1);
+  damaged.started_alone = true;
+  EXPECT_EQ(copied({version(1, damaged, 7)}).winner()->digest, Digest{7});
+}
+
 TEST(PlaceTest, OnlyTheLevelsThatTwoWritersShareOrderThem) {
   EXPECT_TRUE(precedes(at(1, 0, 900), at(2, 1, 3)));
   EXPECT_TRUE(precedes(at(1, 0, 3), at(1, 0, 4)));

@@ -211,6 +211,7 @@ def test_results_so_far_are_collected_and_go_when_the_forecast_finishes(lab, lau
     assert (lab.work / "out/map.png").exists() and not (lab.work / "out/so_far").exists()
 
 
+@pytest.mark.long
 def test_the_forecast_resumes_from_its_archive_on_new_machines(lab, ssh, launch):
     forecast = [program("polder-flood"), *"--synthetic wet --cells 256 --steps 30000".split()]
     options = f"--shape 2x3 --save-every job=2 --archive {lab.shared}/archive --collect out"

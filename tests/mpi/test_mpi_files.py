@@ -92,6 +92,9 @@ def test_an_empty_file_takes_the_place_of_a_lost_one(start_job, tmp_path):
     ledger = Ledger(start_job, tmp_path, "small", saved_bytes=24)  # so that no rank has a copy
     ledger.home.rename(tmp_path / "lost")
     (tmp_path / "stop").unlink()
+    identity = next(tmp_path.glob("lost/.polder-undo-*/identity")).read_bytes()[::-1].hex()
+    ledger.home.mkdir()
+    (ledger.home / f".polder-undo-lost-{identity}").touch()  # the notes are lost too
     assert "goes on with of-all" in ledger.start("--accept-changed-inputs").finish().stderr
     (ledger.home / "of-all").touch()
     job = ledger.start("--accept-changed-inputs")

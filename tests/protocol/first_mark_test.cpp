@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/observations/trace_entries.hpp"
+
 namespace polder {
 namespace {
 
@@ -60,6 +62,27 @@ TEST_F(FirstMark, ReplaysTheLongestLogAndSkipsNoRoundBeyondTheLastLine) {
   EXPECT_EQ(plan.printed, Round{34});
   EXPECT_EQ(plan.causes.value().last, Superstep{35});
   EXPECT_EQ(plan.causes.value().holders, (std::vector{disks_[1].member, disks_[3].member}));
+}
+
+TEST_F(FirstMark, KeepsTheGreatestTraceOfEachNameFromALogThatItDrops) {
+  CauseLog log = log_to(34);
+  log.pods[Pod{0}].add({}, after(22), as_observed_value({{"out", "1"}, {"home", "1"}}));
+  log.pods[Pod{0}].add({}, after(25), as_observed_value({{"out", "2"}}));
+  offer(log.outline());
+  const Plan plan = choose(true);
+  expect_to_begin_afresh(plan);
+  EXPECT_EQ(traces_among(plan.entries), (Traces{{"out", "2"}, {"home", "1"}}));
+}
+
+TEST_F(FirstMark, StaysOnItsTimelineAfterAHalt) {
+  last_.needs_causes = false;
+  for (const bool resumes_a_halt : {false, true}) {
+    Plan plan = choose();
+    plan.entries[kTimelineEntry] = {kRun};
+    plan.resumes_a_halt = resumes_a_halt;
+    choose_first_mark(last_, false, kSeats, disks_, plan);
+    EXPECT_EQ(plan.entries.contains(kTimelineEntry), resumes_a_halt);
+  }
 }
 
 TEST_F(FirstMark, MayDifferIfNoLogReachesTheLastLine) {

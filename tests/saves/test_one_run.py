@@ -94,10 +94,13 @@ def test_blank_join_hosts_wait_for_the_saved_hosts_that_have_called(fleet):
     for number in range(3):
         shutil.rmtree(fleet.agents[number].directory)
 
+    for number in (3, 4):  # or the saved hosts would resume among themselves
+        fleet.network.cut([fleet.hosts[number]], fleet.hosts[number + 1 : 6])
     callers = fleet.start([0, 3, 4, 5])[1:]
     for caller in callers:
         wait_until(lambda: f"but {fleet.hosts[1].address}:" in caller.stderr, "the first's answer")
         caller.launcher.send_signal(signal.SIGSTOP)
+    fleet.network.heal()
     blank = fleet.start([1, 2])[0]
     blank.wait_for(lambda status: any(machine["keeper"] for machine in status["machines"]))
     for caller in callers:
@@ -172,7 +175,6 @@ def test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment(fleet, tm
     (tmp_path / "hung").touch()
     unconfirmed = {
         "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
         "HELD_SYNCS_WHILE": str(tmp_path / "hung"),
         "HELD_SYNCS_OF": "/h2/record",
     }

@@ -5,7 +5,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(flood_core STATIC ${sources})
 target_include_directories(flood_core PUBLIC ..)
 target_link_libraries(flood_core PUBLIC fmt::fmt PRIVATE PkgConfig::HWY)
-# It has no threads, and ThreadSanitizer would slow a forecast beyond a test's patience.
+# ThreadSanitizer would slow these loops beyond a test's patience.
 if(POLDER_SANITIZE STREQUAL "thread")
-  target_compile_options(flood_core PRIVATE -fno-sanitize=thread)
+  set_source_files_properties(kernel.cpp reference.cpp scheme.cpp PROPERTIES COMPILE_OPTIONS
+                                                                             -fno-sanitize=thread)
 endif()

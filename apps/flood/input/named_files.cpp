@@ -92,6 +92,8 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
   const Section stated = section.table(
       quantity.key, {"file", "column", "unit", "time_unit", "time_zone", "date_format", "live"});
   file.statements = stated.as_text();
+  // Here and for grids, the forecast then follows newer versions of the file. It is off because the
+  // result depends on when they come. Turn it on for a feed (journal/daily-cycle.md).
   file.is_live = stated.flag("live", false);
   locate(stated, "file");
   file.unit = unit(stated, "unit", quantity.measure);

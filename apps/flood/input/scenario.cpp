@@ -121,6 +121,8 @@ class Reader {
     if (top_.has("infiltration")) attempt([&] { read_infiltration(); });
     if (top_.has("hazard")) attempt([&] { read_hazard(); });
     if (top_.has("record")) attempt([&] { problem_.records = records_of(top_); });
+    // More tools read netCDF than Zarr. It is off because it writes the results once more. Turn it
+    // on for such a tool (journal/flood-netcdf.md).
     attempt([&] { scenario_.wants_netcdf = top_.flag("netcdf", false); });
     if (top_.has("normal_water")) attempt([&] { scenario_.normal_water = depths("normal_water"); });
     const bool knows_start_time = !top_.has("initial_state") ||
@@ -338,6 +340,8 @@ class Reader {
   Outflow outflow(const Section& section) {
     section.require_at_most_one("slope", "rating");
     Outflow outflow;
+    // It lets a river that walls hold back pass the check. It is off because such a wall is more
+    // often a mistake. Turn it on for a reservoir (journal/flood-outflows.md).
     outflow.is_spillway = section.flag("spillway", false);
     if (section.has("box")) outflow.box = box_cells(section, terrain());
     if (section.has("mask")) {

@@ -32,6 +32,8 @@ SurgeSections::SurgeSections(const Section& top, const Terrain& terrain, FeedRea
       globe_(terrain) {}
 
 void SurgeSections::read_coriolis() {
+  // It turns currents as the earth does. It is off because it costs time, and changes next to
+  // nothing in a river. Turn it on for a sea or a wide estuary (journal/flood-surge.md).
   plan_.has_coriolis = top_.has_table("coriolis") || top_.flag("coriolis", false);
   if (!plan_.has_coriolis) return;
   if (top_.has_table("coriolis")) {

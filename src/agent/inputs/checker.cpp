@@ -264,6 +264,9 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kWrite:
       return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
     case Act::kRemove:
+    case Act::kSetAttribute:
+    case Act::kEndStretch:
+    case Act::kBeginStretch:
       break;
     case Act::kResolve:
       names_.adopt_links_of(path);

@@ -43,6 +43,7 @@ auto posted_to(asio::io_context& loop, Call call) {
 Gate::Gate(asio::io_context& loop, const AgentOptions& options,
            const std::unique_ptr<Control>& control, std::function<void(Input)> on_input)
     : loop_(loop),
+      shape_(options.settings.shape),
       control_(control),
       on_input_(std::move(on_input)),
       log_(std::make_shared<LedgerLog>(options.directory, options.archive)),
@@ -69,6 +70,7 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
 Gate::~Gate() {
   server_loop_.stop();
   thread_.join();
+  if (has_finished_) server_.order().remove_notes();
 }
 
 Store Gate::store() {
@@ -92,8 +94,13 @@ std::map<std::string, std::string> Gate::environment() const {
           {"ASAN_OPTIONS", appended("ASAN_OPTIONS", "verify_asan_link_order=0")}};
 }
 
+void Gate::admit(Rank rank, const Status& status, std::map<std::string, std::string>& variables) {
+  if (const auto admission = changes::prepare_worker(rank, shape_, status, variables))
+    asio::post(server_loop_, [=, this] { server_.order().admit(*admission); });
+}
+
 void Gate::tell_of_changes() {
-  if (const std::optional<input::FileChanged> change = server_.take_change()) on_input_(*change);
+  if (const auto change = server_.order().take_change()) on_input_(*change);
 }
 
 void Gate::pass(Input from_workers) {

@@ -23,6 +23,8 @@ class Gate {
 
   // For workers, on top of the agent's own.
   std::map<std::string, std::string> environment() const;
+  void admit(Rank rank, const Status& status, std::map<std::string, std::string>& variables);
+  void note_finish() { has_finished_ = true; }
 
   // Passes it on to `on_input`, at once or later, but in order. A save gains the job's inputs.
   void pass(Input from_workers);
@@ -55,6 +57,7 @@ class Gate {
   void fail(const std::string& why);
 
   asio::io_context& loop_;
+  const Shape& shape_;
   const std::unique_ptr<Control>& control_;
   std::function<void(Input)> on_input_;
   std::shared_ptr<LedgerLog> log_;
@@ -67,6 +70,7 @@ class Gate {
   Chain saved_;  // as of the last audit
   std::optional<std::string> failure_;
   std::set<std::string> hints_;
+  bool has_finished_ = false;
 
   asio::io_context server_loop_{1};
   Server server_;

@@ -28,6 +28,7 @@ Server::Server(asio::io_context& loop, const AgentOptions& options, Store store,
       handlers_(std::move(handlers)),
       checker_(options.program, contents_),
       publisher_(loop, std::move(store), contents_, options.settings.machines),
+      order_(loop, options, {handlers_.hint, std::bind_front(&Server::guarded, this)}),
       listener_(loop,
                 [this](Question question) { guarded([&] { serve({std::move(question)}); }); }),
       timer_(loop) {
@@ -45,17 +46,9 @@ void Server::guarded(const std::function<void()>& work) {
   }
 }
 
-std::optional<input::FileChanged> Server::take_change() {
-  if (!has_change_ || !has_change_.exchange(false)) return std::nullopt;
-  return input::FileChanged{has_change_after_a_loop_.exchange(false)};
-}
-
 void Server::serve(const Caller& caller) {
-  if (const input_socket::Request& request = caller.question.request;
-      changes(request.act) || request.act == input_socket::Act::kUpdate) {
-    if (request.moves > 0) has_change_after_a_loop_ = true;
-    has_change_ = true;
-  }
+  if (caller.question.request.act >= input_socket::Act::kSetAttribute)
+    return listener_.answer(caller.question, order_.answer(caller.question));
   const std::size_t copies = contents_.copy_count();
   Answer answer;
   try {
@@ -78,7 +71,10 @@ void Server::serve(const Caller& caller) {
   }
   if (!answer.hint.empty()) handlers_.hint(answer.hint);
   if (answer.needs_store && !publisher_.is_settled()) return waiting_.push_back(caller);
-  if (!answer.missing_copy) return listener_.answer(caller.question, answer.other_path);
+  if (!answer.missing_copy) {
+    if (answer.other_path.empty()) answer.other_path = order_.answer(caller.question);
+    return listener_.answer(caller.question, answer.other_path);
+  }
   if (Time::clock::now() - caller.since > kLongestWaitForCopy) {
     checker_.refuse(caller.question.request.path.data());
   }
@@ -181,6 +177,7 @@ void Server::share(const Ledger& news, bool more_may_come) {
 }
 
 void Server::begin(const Plan& plan) {
+  guarded([&] { order_.begin(plan); });
   job_ = plan.job;
   run_ = plan.run;
   link_ = plan.link;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <list>
 
+#include "agent/changes/order_keeper.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/ledger/acceptances.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
@@ -28,14 +29,14 @@ class Server {
   Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,
          Handlers handlers);
 
-  // Any thread may call these six. Each is up to date before a worker gets its answer.
+  // Any thread may call these five. Each is up to date before a worker gets its answer.
   const std::string& socket_name() const { return listener_.name(); }
   bool has_records() const { return has_records_; }
   bool has_files_to_check() const { return has_files_to_check_; }
   bool has_arguments_to_check() const { return has_arguments_to_check_; }
-  bool is_settled() const { return is_settled_; }   // the store has all, and no doubt is left
-  std::optional<input::FileChanged> take_change();  // since the last call
+  bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
 
+  changes::OrderKeeper& order() { return order_; }
   void begin(const Plan& plan);
   void hear(const StoreEntry& entry);
   void hurry() { publisher_.hurry(); }  // something waits for it to settle
@@ -80,6 +81,7 @@ class Server {
   Checker checker_;
   Acceptances acceptances_;
   Publisher publisher_;
+  changes::OrderKeeper order_;
   input_socket::Listener listener_;
   asio::steady_timer timer_;
   std::list<Caller> waiting_;  // for copies, or for the store
@@ -96,8 +98,6 @@ class Server {
   std::atomic<bool> has_files_to_check_ = false;
   std::atomic<bool> has_arguments_to_check_ = false;
   std::atomic<bool> is_settled_ = true;
-  std::atomic<bool> has_change_ = false;
-  std::atomic<bool> has_change_after_a_loop_ = false;
 };
 
 }  // namespace polder::inputs

@@ -68,11 +68,21 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
               "Expected, in the whole fleet");
 
   app.option_defaults()->group("Resuming");
+  // The job outlasts a halt with nobody at hand. It is off because a halt's cause may need a
+  // person, and a short cut then halts the job too. Turn it on for unattended runs
+  // (journal/going-on-in-place.md).
   app.add_option("--resume-attempts", options.resume_attempts, "Resume by itself after a halt")
       ->type_name("N")
       ->check(between(0, 1e6));
+  // Job saves outlive all the hosts' disks. It is off because it needs storage that all hosts
+  // share. Turn it on where disks go with the allocation (journal/launching.md).
   app.add_option("--archive", options.archive, "Also keep job saves here, on shared storage")
       ->type_name("DIR");
+  // Each of the next seven gets a job past one refusal. They are off because each gives up saved
+  // work or a check against a wrong result, which only the user can judge. Turn one on when a
+  // refusal names it. In journal/, see resuming-after-an-upgrade.md and one-version-of-inputs.md
+  // for the two changes, resume-majority.md, kept-variables.md for an incomplete save, and
+  // one-chain.md for the rest.
   app.add_flag("--start-over", options.start_over, "Ignore the saves in --dir");
   app.add_flag("--accept-changed-program", options.accept_changed_program,
                "Resume with a program that was rebuilt, as after an upgrade");
@@ -98,6 +108,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--spares", options.spares, "And this many spares")
       ->type_name("N")
       ->check(between(0, kMaxLocalMachines));
+  // It shows how a job fares with fewer machines. It is off because the job then stays slower, so
+  // turn it on only for such a trial (journal/recovery.md).
   app.add_flag("--no-respawn", options.no_respawn, "Do not start a lost machine again");
 
   app.option_defaults()->group("One machine of a cluster");
@@ -121,9 +133,13 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--domain", options.domain, "Its failure domain (default: its address)")
       ->type_name("NAME");
   app.add_option("--name", options.name, "In messages (default: its host name)")->type_name("NAME");
+  // Machines reach the control store through others from the start, which spares the keepers. It is
+  // off because it needs a list of all hosts. Turn it on for over 150 (journal/envoys.md).
   app.add_option("--peers", options.peer_file,
                  "Every machine's address, one a line. For large jobs")
       ->check(CLI::ExistingFile);
+  // It chooses who is left over as a spare. It is off because machines are taken to be alike. Turn
+  // it on for a slower one (journal/recovery.md has what spares gain).
   app.add_flag("--standby", options.standby, "Be a spare if the job can do without it");
 
   app.option_defaults()->group("");
@@ -156,6 +172,8 @@ void add_host_flags(CLI::App& app, RunOptions& options) {
       ->check(between(1, 1e6));
   app.add_option("--scratch", options.scratch, "For saves, on each host (default: in --dir)")
       ->type_name("DIR");
+  // Results reach the launcher with no shared storage. It is off because only the user knows the
+  // folder. Turn it on if hosts write to their own disks (journal/results-by-position.md).
   app.add_option("--collect", options.collect, "Bring here what the program writes in this folder")
       ->type_name("DIR");
   app.add_option("--env", options.variables, "Pass this variable on to the hosts")
@@ -168,6 +186,8 @@ void add_watching_flags(CLI::App& app, RunOptions& options) {
   app.option_defaults()->group("Watching");
   app.add_option("--page", options.page, "Status page and metrics (default: a free loopback port)")
       ->type_name("[HOST:]PORT|off");
+  // These two show what holds a job up. They are off because their output grows with the fleet.
+  // Turn them on to tune a program (journal/stencil-balance.md has an example).
   app.add_flag("--summary", options.summary, "At the end, say where the time went");
   app.add_option("--trace", options.trace_file, "Write the same as a Perfetto trace")
       ->type_name("FILE");

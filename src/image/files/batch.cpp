@@ -78,7 +78,8 @@ const Receipt* Batch::earlier_receipt(const Change& change) const {
 
 void Batch::doubt_given_files() {
   for (const auto& [identity, book] : written_) {
-    if (std::ranges::count(book->own(), kGiven, &Note::kind) > 0) begun_.insert(identity);
+    if (!books_.is_traced(identity) || std::ranges::count(book->own(), kGiven, &Note::kind) > 0)
+      begun_.insert(identity);
   }
 }
 
@@ -105,6 +106,8 @@ void Batch::begin(std::span<const Change> changes) {
   if (!books_.are_kept()) return;
   for (const Change& change : changes) note_before(change);
   undo_.sync(all_);
+  if (std::ranges::count(changes, Do::kCommand, &Change::kind) > 0) return;  // never made twice
+  for (const auto& [identity, book] : written_) changing_.push_back(book->begin_changes());
 }
 
 void Batch::note_before(const Change& change) {

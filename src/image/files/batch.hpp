@@ -15,7 +15,7 @@ class Batch {
   // How far an earlier process of this rank has come with the batch, on the disk of this change.
   bool was_begun(const Change& change) const;
   const Receipt* earlier_receipt(const Change& change) const;
-  // A replay without a receipt: a file that has come here without its notes may have had the batch.
+  // A replay without a receipt: a file that is here without its notes may have had the batch.
   void doubt_given_files();
   // Ends this process if the disks tell of more than it can know of. Throws UsageError.
   void require_no_later_batch(bool is_replaying) const;
@@ -23,7 +23,8 @@ class Batch {
   void begin(std::span<const Change> changes);  // those that are going to be made
   void note_landing(const Change& append, std::uint64_t offset);
   std::vector<Note> appends_beside(const Change& append) const;  // for find_landing
-  void end(const Receipt& receipt);                              // once the disks have the changes
+  void note_changes_made() { changing_.clear(); }
+  void end(const Receipt& receipt);  // once the disks have the changes
 
  private:
   void add_place(const std::string& path, Place place);
@@ -42,6 +43,7 @@ class Batch {
   std::optional<std::pair<Note, std::string>> furthest_;  // and its notebook's folder
   std::optional<NotebookLocks> doubt_;                    // lest two ranks claim one append
   std::vector<Descriptor> at_work_;
+  std::vector<Descriptor> changing_;
   std::vector<Note> landings_;
   std::vector<std::pair<std::shared_ptr<Notebook>, Descriptor>> watched_;  // that may be moved
 };

@@ -60,7 +60,7 @@ long ChangeMaker::change_content(const Change& change) {
   if (change.kind != kCreate) written_.note_here(change.path);
   const int file = open_file_.get();
   if (change.kind == kResize) return or_error(::ftruncate(file, change.number));
-  if (change.kind == kSync) return or_error(::fdatasync(file));
+  if (change.kind == kSync) return 0;  // the batch ends with one
   if (change.kind != kAppend) return write_at(open_file_, change.number, change.text);
   // In one piece, since other ranks may append at the same time.
   const iovec text{const_cast<char*>(change.text.data()), change.text.size()};
@@ -137,6 +137,7 @@ bool ChangeMaker::bring_for(const Change& change) {
 
 void ChangeMaker::end(Batch& batch, std::span<const Change> made, const Receipt& receipt) {
   open_file_ = {};
+  batch.note_changes_made();
   sync_all(made);
   batch.end(receipt);
 }

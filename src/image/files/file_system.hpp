@@ -52,6 +52,7 @@ class FileSystem {
   void note_closed(const std::string& path);
 
   bool holds_changes() const { return !held_.empty(); }
+  void leave_traces(core::StepId step) { books_.leave_traces(held_, step); }
   // Once the superstep's observed values are safe.
   Receipt release(std::optional<Receipt> earlier, bool is_replaying);
 

@@ -36,6 +36,20 @@ std::string settled_mark(const Author& author) {
   return fmt::format("{:016x}.settled", author.timeline);
 }
 
+Descriptor lock_of_changes(fs::path notes) {
+  return create_unseen(notes.replace_extension(".changing"));
+}
+
+void await_changes(const fs::path& notes) {
+  const Descriptor lock = lock_of_changes(notes);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+  fmt::print(stderr,
+             "an earlier process of rank {} stands still in the middle of changing files in {}. "
+             "The job waits until it has woken or ended\n",
+             notes.stem().string(), notes.parent_path().parent_path().string());
+  ::flock(lock.get(), LOCK_EX);
+}
+
 }  // namespace
 
 std::string Author::notebook_in(const std::string& folder) const {
@@ -100,6 +114,7 @@ const std::vector<Note>& Notebook::own() {
   const Descriptor former = open_unseen(own_file());
   own_ = read(former);
   write_all();
+  await_changes(own_file());
   if (std::vector<Note> again = read(former); again.size() > own_->size()) {
     own_ = std::move(again);
     write_all();
@@ -128,6 +143,20 @@ Descriptor Notebook::begin_work() {
   Descriptor file = open_own_or_die();
   ::flock(file.get(), LOCK_EX);
   return file;
+}
+
+Descriptor Notebook::begin_changes() const {
+  Descriptor lock = lock_of_changes(own_file());
+  ::flock(lock.get(), LOCK_EX);
+  open_own_or_die();
+  return lock;
+}
+
+void Notebook::replace_all_authors() const {
+  for (const std::string& path : files_of_ranks()) {
+    checked(write_at(open_unseen(path, O_WRONLY), 0, text_of(0)), "cannot write " + path);
+    await_changes(path);
+  }
 }
 
 void Notebook::write_all() const {

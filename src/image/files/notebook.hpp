@@ -53,6 +53,12 @@ class Notebook {
   bool has_new_step_back() const;
   void sync(std::uint64_t turn = 0);
   [[nodiscard]] Descriptor begin_work();  // of_others() waits while that lives
+  // Ends this process if it has been replaced. Otherwise whoever replaces it waits while the result
+  // lives, since a process that froze between that check and a change would make it when it wakes.
+  [[nodiscard]] Descriptor begin_changes() const;
+  // Ends the right of all ranks' present processes to change files, and waits for any that is at
+  // it.
+  void replace_all_authors() const;
   // Frees what only a resume from before this superstep of the job would need.
   void forget_before(std::int64_t superstep);
 
@@ -95,6 +101,7 @@ using NotebookSet = std::map<std::uint64_t, std::shared_ptr<Notebook>>;
 class NotebookLocks {
  public:
   explicit NotebookLocks(const NotebookSet& books);
+  bool are_held() const { return !failure_; }
   void require() const;  // throws if a file system has no locks
 
  private:

@@ -21,9 +21,21 @@ constexpr std::size_t kMostRememberedLooks = 100'000;
 
 bool can_write(const std::string& folder) { return ::access(folder.c_str(), W_OK) == 0; }
 
-// Other ranks remove it at the same time.
-void remove_together(const std::string& folder) {
+constexpr std::size_t kMostBytesOfDeed = 200;
+
+// The file by which the user lets a resume go on without a notebook.
+std::string consent_for(const Trace& trace) {
+  return fmt::format("{}lost-{:016x}", kUndoPrefix, trace.notebook);
+}
+
+// Other ranks remove it at the same time. It first loses its name, so that what a crash leaves of
+// it cannot pass for the whole.
+void remove_together(const std::string& notebook) {
+  const std::string folder = notebook + "-ended";
   std::error_code error;
+  std::filesystem::remove_all(folder, error);
+  std::filesystem::rename(notebook, folder, error);
+  if (status_of(folder).exists()) sync_path(folder_of(folder));
   do {
     std::filesystem::remove_all(folder, error);
   } while (error == std::errc::no_such_file_or_directory && status_of(folder).exists());
@@ -35,21 +47,26 @@ Notebooks::Notebooks(Job& job, std::function<Moment()> now)
     : worker_(job.untyped()),
       author_{worker_.job_id(), core::timeline(worker_), worker_.run_id(), job.pod().index(),
               job.rank(),       std::move(now)},
-      timeline_(author_.timeline) {
+      earlier_traces_(read_traces(core::earlier_traces(worker_))) {
   const auto last = core::last_observed(worker_);
   has_ended_before_ = last && chars_in(*last) == kAllWritten;
   worker_.settle_with(job.state<Index>("files").id, [this](Index, core::Settling when) {
     if (when != core::Settling::kAtTheFinish) return;
     if (are_kept() && !home_.empty()) folders_.insert(home_);
     for (const std::string& folder : folders_) remove_together(author_.notebook_in(folder));
+    for (const Trace& trace : earlier_traces_) {
+      if (trace.rank != author_.rank) continue;
+      for (const std::string& folder : {trace.folder, std::string(".")})
+        ::unlink((folder + '/' + consent_for(trace)).c_str());
+    }
   });
 }
 
 void Notebooks::begin() {
   if (!are_kept()) return;
   author_.start = author_.now();
-  if (timeline_ != author_.timeline)
-    forks_[std::exchange(timeline_, author_.timeline)] = author_.start.of_job;
+  const std::uint64_t saved_timeline = std::exchange(timeline_, author_.timeline);
+  if (saved_timeline != timeline_) forks_[saved_timeline] = author_.start.of_job;
   if (can_write(".")) {
     home_ = start_ = real_path(".");
   } else if (const char* const home = std::getenv("HOME"); home != nullptr && can_write(home)) {
@@ -57,6 +74,55 @@ void Notebooks::begin() {
   }
   settle(home_);
   for (const std::string& folder : folders_) settle(folder);
+  for (const Trace& trace : earlier_traces_) settle(trace.folder);
+  // A rank that has something to replay has been through this.
+  if (saved_timeline != timeline_ && !core::last_observed(worker_))
+    require_traced_notebooks(saved_timeline);
+}
+
+// Hosts may have disks of their own, so a notebook is looked for by the rank that last wrote in it.
+void Notebooks::require_traced_notebooks(std::uint64_t saved_timeline) {
+  for (const Trace& trace : earlier_traces_) {
+    const bool is_after_save = std::pair(trace.timeline, trace.superstep) >=
+                               std::pair(saved_timeline, author_.start.of_job);
+    if (trace.rank != author_.rank || trace.timeline == timeline_ || !is_after_save) continue;
+    const std::string consent = consent_for(trace);
+    if (status_of(consent).exists() || status_of(trace.folder + '/' + consent).exists()) continue;
+    const NotebookSet books = reachable();
+    if (books.contains(trace.notebook) || is_gone(trace.notebook, books)) continue;
+    throw UsageError(fmt::format(
+        "this resume does again all that came after its save, but cannot take back what the "
+        "program did in {} since then: the job's notes there are gone, or on another host. It last "
+        "{}. Bring the notes back. Or undo by hand what must not happen twice, and create a file "
+        "named {} in that folder or where the program starts. Then resume with "
+        "--accept-changed-inputs",
+        trace.folder, trace.deed, consent));
+  }
+}
+
+void Notebooks::leave_traces(std::span<const Change> changes, core::StepId step) {
+  if (!are_kept()) return;
+  const auto earlier = core::next_observed(worker_);
+  Traces traces = earlier ? traces_in(chars_in(*earlier)) : Traces();
+  const auto add = [&](const std::string& path, const std::string& deed) {
+    const std::shared_ptr<Notebook> book = open(path).book;
+    add_to(traces, {timeline_, author_.now().of_job, author_.rank, book->identity(), book->folder(),
+                    deed.substr(0, kMostBytesOfDeed)});
+  };
+  std::set<std::string> paths;
+  for (const Change& change : changes) {
+    if (earlier || !paths.insert(change.path).second) continue;
+    const std::string path = real_path_of(change);
+    add(path, change.kind == Change::Kind::kCommand ? fmt::format("ran `{}`", change.text)
+                                                    : "changed " + path);
+    if (change.kind == Change::Kind::kRename) add(real_path(change.text, false), "renamed " + path);
+  }
+  traces_of_batch_ = read_traces(traces);
+  observe(worker_, step, as_observed_value(traces));
+}
+
+bool Notebooks::is_traced(std::uint64_t identity) const {
+  return std::ranges::count(traces_of_batch_, identity, &Trace::notebook) > 0;
 }
 
 void Notebooks::end() {
@@ -96,6 +162,7 @@ NotebookSet Notebooks::reachable() {
   NotebookSet books;
   add_reachable(home_, books);
   for (const std::string& folder : folders_) add_reachable(folder, books);
+  for (const Trace& trace : earlier_traces_) add_reachable(trace.folder, books);
   for (const auto& [identity, book] : NotebookSet(known_)) add_reachable(book->folder(), books);
   return books;
 }

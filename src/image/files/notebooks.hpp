@@ -3,6 +3,7 @@
 // A rank notes each change in a notebook in one of the file's own folders, on the same mount. So
 // whoever sees the file sees the notes, on any host, after any boot, and in any copy or snapshot.
 // They tell a replay which changes this disk has had, and a new timeline what to take back.
+// The job's own record names each notebook (trace.hpp), so none is overlooked or lost in silence.
 #pragma once
 
 #include <set>
@@ -10,6 +11,8 @@
 #include "image/files/change.hpp"
 #include "image/files/notebook.hpp"
 #include "polder/job.hpp"
+
+#include "image/files/trace.hpp"
 
 namespace polder::image {
 
@@ -31,6 +34,10 @@ class Notebooks {
   // take back what other timelines did after this one left them, or throw UsageError.
   void begin();
   void prepare_look_at(const std::string& path);
+  // Before a batch's causes are awaited. It is the superstep's last observed value.
+  void leave_traces(std::span<const Change> changes, core::StepId step);
+  // False for a notebook other than the one in which this batch was first to be noted.
+  bool is_traced(std::uint64_t identity) const;
   void note_save();
   void end();  // after the last superstep
 
@@ -54,6 +61,7 @@ class Notebooks {
   std::shared_ptr<Notebook> notebook_in(const std::string& folder);
   void add_reachable(const std::string& folder, NotebookSet& books);
   void settle(const std::string& folder);
+  void require_traced_notebooks(std::uint64_t saved_timeline);
   bool is_abandoned(const Note& note) const;
   bool is_gone(std::uint64_t identity, NotebookSet witnesses);
   std::shared_ptr<Notebook> open_in(const std::string& folder);
@@ -63,6 +71,8 @@ class Notebooks {
   std::string start_;  // the folder, if it can be written
   std::string home_;
   NotebookSet known_;
+  std::vector<Trace> earlier_traces_;  // from other runs
+  std::vector<Trace> traces_of_batch_;
   std::set<std::string> looked_at_;
   std::map<std::uint64_t, bool> gone_;
   std::optional<Index> job_save_;

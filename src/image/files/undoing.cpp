@@ -158,6 +158,7 @@ void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_aba
   std::vector<Step> steps;
   std::map<std::string, std::uint64_t> first_places;  // by file
   for (const auto& [identity, book] : books) {
+    if (locks.are_held()) book->replace_all_authors();
     for (const std::string& file : book->files_of_ranks()) {
       for (Note& note : book->read(open_unseen(file))) {
         if (!is_abandoned(note)) continue;

@@ -13,7 +13,7 @@ namespace polder::image {
 namespace {
 
 // Rises with any change to the saved fields, the observed values or the gate.
-constexpr std::string_view kFormat = "image-1\n";
+constexpr std::string_view kFormat = "image-2\n";
 
 // How long a rank that fails lets the others print, should they be slow to come to the boundary.
 constexpr std::chrono::seconds kPatienceAtFailure{10};
@@ -234,6 +234,7 @@ void Host::pass_boundary() {
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
   log_.close(rounds_.step());
   if (disk_.holds_changes()) {
+    disk_.leave_traces(rounds_.step());
     std::optional<Receipt> earlier;
     if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
     if (!earlier) worker_.await_causes();

@@ -50,17 +50,28 @@ int protection_of(const Elf64_Phdr& segment) {
          ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
 }
 
+bool is_sound(const Elf64_Phdr& segment, std::uint64_t file_bytes) {
+  if (segment.p_type != PT_LOAD && segment.p_type != PT_INTERP) return true;
+  if (segment.p_filesz > file_bytes - std::min(segment.p_offset, file_bytes)) return false;
+  if (segment.p_type == PT_INTERP) return segment.p_filesz > 0;
+  return segment.p_filesz <= segment.p_memsz &&
+         std::max(segment.p_vaddr, segment.p_memsz) < gate::kImageEnd;
+}
+
 Loaded load_file(const std::string& path, AddressSpace& memory, CodeFiles& code) {
   const Descriptor file = open_to_read(path);
   const auto header = read_struct<Elf64_Ehdr>(file, 0);
   if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0)
     throw UsageError(fmt::format("cannot read {} as a program", path));
+  const std::uint64_t file_bytes = status_of(path).size;
   std::vector<Elf64_Phdr> segments;
   Address begin = ~Address{0};
   Address end = 0;
   for (std::size_t number = 0; number < header.e_phnum; ++number) {
     const Elf64_Phdr& segment = segments.emplace_back(
         read_struct<Elf64_Phdr>(file, header.e_phoff + number * header.e_phentsize));
+    if (!is_sound(segment, file_bytes))
+      throw UsageError(fmt::format("{} is cut short or damaged. Build or copy it again", path));
     if (segment.p_type != PT_LOAD) continue;
     begin = std::min(begin, segment.p_vaddr / kPageBytes * kPageBytes);
     end = std::max(end, segment.p_vaddr + segment.p_memsz);

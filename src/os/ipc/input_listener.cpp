@@ -45,7 +45,7 @@ void Listener::receive() {
 
   question.sender_length = message.msg_namelen;
   question.process = credentials.pid;
-  question.request.path.back() = '\0';
+  question.request.path.back() = question.request.renamed.back() = '\0';
   question.parts.assign(parts.begin(),
                         parts.begin() + (length - sizeof question.request) / sizeof parts[0]);
   on_question_(std::move(question));

@@ -14,6 +14,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "os/ipc/write_notice.hpp"
+
 namespace polder::input_socket {
 namespace {
 
@@ -71,11 +73,22 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
 }
 
 const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
+  return ask(act, folder, path, {}, other, parts);
+}
+
+const char* ask(Act act, int folder, const char* path, const Call& call, Path& other,
+                std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
   Request request{
       .act = act, .place = is_observing ? Place::kInObserve : place.load(), .moves = moves};
   if (!make_absolute(folder, path, request.path)) return path;
+  if (call.renamed != nullptr &&
+      !make_absolute(call.folder_of_renamed, call.renamed, request.renamed))
+    return path;
+  request.flags = call.flags;
+  if (const char* worker = std::getenv(kWorkerVariable); worker != nullptr && !has_write_guard)
+    request.worker = static_cast<std::uint32_t>(std::strtoul(worker, nullptr, 10));
   request.is_redirected = !is_of_the_system(request.path.data());
   if (act >= Act::kStart && act <= Act::kReadParts) {
     request.is_redirected &= ::dlsym(RTLD_DEFAULT, kRedirectsSymbol) != nullptr;
@@ -113,6 +126,7 @@ void report_loaded_code() {
 }
 
 void report_observing(bool now) {
+  if (write_notice::own_page != nullptr) write_notice::own_page->has_observed = 1;
   static void* const set = ::dlsym(RTLD_DEFAULT, "polder_observes");
   if (set != nullptr) reinterpret_cast<void (*)(bool)>(set)(now);
 }

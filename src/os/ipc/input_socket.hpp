@@ -1,7 +1,8 @@
-// How any process under a worker tells its agent what it is about to read: one datagram each way.
-// The preloaded library uses this too, so it allocates nothing and needs no C++ runtime.
+// How any process under a worker tells its agent what it is about to read or change: one datagram
+// each way. The preloaded library uses this too, so it allocates nothing and needs no C++ runtime.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -15,6 +16,15 @@ namespace polder::input_socket {
 
 // Holds the name of the agent's socket, in the abstract namespace.
 inline constexpr const char* kSocketVariable = "POLDER_INPUTS";
+// Holds the number by which the agent knows the worker.
+inline constexpr const char* kWorkerVariable = "POLDER_WORKER_NUMBER";
+
+// See agent/changes. A shadow's path is this folder, the worker's number, and its file's path.
+inline constexpr const char* kShadowsFolder = ".polder-shadows";
+inline constexpr const char* kNotebookPrefix = ".polder-changes-";
+
+// In place of a path: the agent has seen to the removal or the rename.
+inline constexpr const char* kDone = "done";
 
 // A symbol of the preloaded library.
 inline constexpr const char* kRedirectsSymbol = "polder_redirects_reads";
@@ -35,7 +45,10 @@ enum class Act : std::uint8_t {
   kDeclare,
   kDeclareInParts,
   kReadParts,
-  kStatLink,  // without following it
+  kStatLink,      // without following it
+  kSetAttribute,  // its mode or its times
+  kEndStretch,    // these two have no path. See worker/loops/stretches.hpp
+  kBeginStretch,
 };
 
 // Whether the call tells the program if the path is there, and leaves it as it is.
@@ -60,8 +73,14 @@ struct Request {
   Act act{};
   bool is_redirected = true;  // this process would open a copy if told to
   Place place{};
-  std::uint32_t moves = 0;  // how often this process has begun or ended a superstep
-  Path path{};              // absolute
+  std::uint32_t moves = 0;   // how often this process has begun or ended a superstep
+  std::uint32_t worker = 0;  // 0 while a WriteGuard sees to its changes
+  int flags = O_RDONLY;      // of an `open` that would do to the file what the call does
+  Path path{};               // absolute
+  Path renamed{};  // what is to get that name, if anything. The answer then stands for this
+
+  bool renames() const { return renamed[0] != '\0'; }
+  bool writes() const { return renames() || (!looks(act) && (flags & O_ACCMODE) != O_RDONLY); }
 };
 
 struct Part {
@@ -69,6 +88,8 @@ struct Part {
   std::uint64_t digest = 0;
 };
 inline constexpr std::size_t kMostParts = 2048;
+
+inline std::atomic<bool> has_write_guard = false;
 
 // Whether this process is inside a function that it has given to observe().
 inline std::atomic<bool> is_observing = false;
@@ -83,6 +104,15 @@ void report_place(Place now);
 // reached. To a declaration, the agent answers with a digest in place of a path. An agent that
 // refuses gives no answer, but ends the job.
 const char* ask(Act act, int folder, const char* path, Path& other,
+                std::span<const Part> parts = {});
+
+// The same, for a call that the preloaded library stands in for.
+struct Call {
+  int flags = O_RDONLY;  // these as in Request
+  int folder_of_renamed = AT_FDCWD;
+  const char* renamed = nullptr;
+};
+const char* ask(Act act, int folder, const char* path, const Call& call, Path& other,
                 std::span<const Part> parts = {});
 
 // Tells the agent of the executable and its libraries, if any are new since the last call.

@@ -32,12 +32,18 @@ struct Page {
   std::uint32_t seals_asked = 0;
   std::uint32_t seals_made = 0;
 
+  // See worker/loops/stretches.hpp.
+  std::uint64_t stretch = 0;
+  std::uint32_t has_changed = 0;  // a file, in this stretch
+  std::uint32_t has_shadows = 0;
+  std::uint64_t has_observed = 0;  // afresh
+
   void show(const auto& position) {
     for (std::size_t level = 0; level < position.levels.size(); ++level) {
       const auto& progress = position.levels[level];
       boundaries[level] = index(progress.passed) + index(progress.superstep);
     }
-    ordinal = position.ordinal();
+    stretch = ordinal = position.ordinal();
     is_way_back = 0;
   }
 };
@@ -56,7 +62,8 @@ inline constexpr std::size_t kMostPathBytes = PIPE_BUF - sizeof(Header);
 void tell_of_open_file(int file);
 void tell_of_name(int folder, const char* path);
 
-// For a worker that has an agent. From then on `own_page` is null only if nobody listens.
+// For a worker that has an agent. From then on `own_page` is null only if the agent is out of
+// sight.
 void map_own_page();
 inline Page* own_page = nullptr;
 

@@ -1,6 +1,6 @@
 // The library that an agent preloads into its workers: the calls of the C library that it stands in
-// for. Each first asks the agent, which checks the job's inputs and may name its copy of one, and
-// then the worker's guard, which may divert it (guarded_files.hpp).
+// for. Each first asks the agent, which checks the job's inputs and may name its copy of one or a
+// replay's shadow, and then the worker's guard, which may divert it (guarded_files.hpp).
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
@@ -8,6 +8,7 @@
 #include <ftw.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -28,6 +29,8 @@ namespace {
 
 using namespace polder::preload;
 using polder::input_socket::Act;
+using polder::input_socket::kDone;
+using polder::input_socket::kShadowsFolder;
 
 // By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
 std::array<std::atomic<bool>, 1 << 16> only_read;
@@ -46,7 +49,7 @@ class Redirected {
  public:
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const char* answer = polder::input_socket::ask(act, folder, path, other_);
+    const char* answer = polder::input_socket::ask(act, folder, path, {flags}, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     if (!is_copy() && divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
@@ -58,16 +61,19 @@ class Redirected {
 
   const char* path() const { return path_; }
 
-  // A copy is reached through a link.
+  // An input's copy is reached through a link.
   int without_if_copy(int flags, int no_follow) const {
-    return is_copy() ? flags & ~no_follow : flags;
+    return is_copy() && !is_shadow() ? flags & ~no_follow : flags;
   }
 
   bool is_copy() const { return path_ == other_.data(); }
+  bool is_shadow() const { return is_copy() && std::strstr(path_, kShadowsFolder) != nullptr; }
+  bool is_done() const { return is_copy() && std::strcmp(path_, kDone) == 0; }
 
   // Passes on the result of a call that has given the name new content.
   int tell_of_write(int folder, int result) const {
-    if (result == 0 && path_ != diverted_.data()) polder::write_notice::tell_of_name(folder, path_);
+    if (result == 0 && !is_copy() && path_ != diverted_.data())
+      polder::write_notice::tell_of_name(folder, path_);
     return result;
   }
 
@@ -164,6 +170,9 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 // At once, so that a library has next to no time to change between its loading and its check.
 [[gnu::constructor]] void check_code() { polder::input_socket::report_loaded_code(); }
 
+bool has_started = false;
+[[gnu::constructor]] void note_start() { has_started = true; }
+
 }  // namespace
 
 #pragma GCC visibility push(default)
@@ -223,7 +232,7 @@ int scandir(const char* path, dirent*** names, int (*select)(const dirent*),
   int shown = 0;
   for (int at = 0; at < count; ++at) {
     dirent* const entry = (*names)[at];
-    if (is_books(entry->d_name)) {
+    if (is_hidden(entry->d_name)) {
       std::free(entry);
     } else {
       (*names)[shown++] = entry;
@@ -324,11 +333,15 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
         POLDER_NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags),
         ENOENT);
   polder::input_socket::ask(Act::kRemove, from_folder, from, others[0]);
-  const Redirected file(Act::kWrite, folder, to, kLooksAtName);
-  const int result = despite_books(folder, file.path(), [&] {
-    return POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
-  });
-  return unless_done_before(file.tell_of_write(folder, result), ENOENT);
+  if (polder::input_socket::ask(Act::kWrite, folder, to, {kLooksAtName, from_folder, from},
+                                others[0]) == others[0].data()) {
+    from = others[0].data();
+    if (std::strcmp(from, kDone) == 0) return 0;
+  }
+  const int result = despite_books(
+      folder, to, [&] { return POLDER_NEXT(renameat2)(from_folder, from, folder, to, flags); });
+  if (result == 0) polder::write_notice::tell_of_name(folder, to);
+  return unless_done_before(result, ENOENT);
 }
 
 int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
@@ -341,6 +354,7 @@ int rename(const char* from, const char* to) noexcept {
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
   const Redirected file(Act::kRemove, folder, path, kRemoves);
+  if (file.is_done()) return 0;
   if (flags == AT_REMOVEDIR && is_books(path))  // `rm -r` sees them
     polder::write_notice::tell_of_name(folder, path);
   const auto call = [&] { return POLDER_NEXT(unlinkat)(folder, file.path(), flags); };
@@ -352,13 +366,27 @@ int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVE
 
 int remove(const char* path) noexcept {
   const Redirected file(Act::kRemove, path, kRemoves);
+  if (file.is_done()) return 0;
   const auto call = [&] { return POLDER_NEXT(remove)(file.path()); };
   return unless_done_before(despite_books(AT_FDCWD, file.path(), call), ENOENT);
 }
 
 int truncate(const char* path, off_t length) noexcept {
-  const Redirected file(Act::kWrite, path, O_RDWR);
+  const Redirected file(Act::kWrite, path, length == 0 ? O_RDWR | O_TRUNC : O_RDWR);
   return file.tell_of_write(AT_FDCWD, POLDER_NEXT(truncate)(file.path(), length));
+}
+
+// A replay may have only a shadow of the file.
+int fchmodat(int folder, const char* path, mode_t mode, int flags) noexcept {
+  const Redirected file(Act::kSetAttribute, folder, path, kLooksAtName);
+  return POLDER_NEXT(fchmodat)(folder, file.path(), mode, flags);
+}
+
+int chmod(const char* path, mode_t mode) noexcept { return fchmodat(AT_FDCWD, path, mode, 0); }
+
+int utimensat(int folder, const char* path, const timespec times[2], int flags) noexcept {
+  const Redirected file(Act::kSetAttribute, folder, path, kLooksAtName);
+  return POLDER_NEXT(utimensat)(folder, file.path(), times, flags);
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
@@ -369,7 +397,14 @@ int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   return unless_done_before(result, EEXIST);
 }
 
-int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }
+int mkdir(const char* path, mode_t mode) noexcept {
+  // A sanitizer makes each folder of its `log_path` before its stand-ins for the C library work.
+  if (!has_started && ::syscall(SYS_faccessat, AT_FDCWD, path, F_OK) == 0) {
+    errno = EEXIST;
+    return -1;
+  }
+  return mkdirat(AT_FDCWD, path, mode);
+}
 
 int symlinkat(const char* target, int folder, const char* path) noexcept {
   const Redirected link(Act::kMake, folder, path, kMakes);

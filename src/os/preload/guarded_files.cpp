@@ -60,7 +60,10 @@ void note_if_begun(int descriptor, int flags) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-void polder_guard_writes(WriteGuard* guard) { write_guard = guard; }
+void polder_guard_writes(WriteGuard* guard) {
+  write_guard = guard;
+  input_socket::has_write_guard = guard != nullptr;
+}
 
 bool polder_has_begun(const struct stat* file) {
   return std::find(begun.begin(), begun.end(), key_of(*file)) != begun.end();

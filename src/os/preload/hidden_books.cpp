@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "os/preload/next.hpp"
 
@@ -49,6 +50,10 @@ Path books_in(const char* path) {
 
 bool is_books(const char* name) { return std::strstr(name, write_notice::kBooksPrefix) == name; }
 
+bool is_hidden(const char* name) {
+  return is_books(name) || std::strstr(name, input_socket::kNotebookPrefix) == name;
+}
+
 bool holds_only_books(int folder, const char* path) {
   const int error = errno;
   bool has_no_more = false;
@@ -70,7 +75,7 @@ void remove_books(int folder, const char* path) {
 extern "C" dirent* readdir(DIR* listing) {
   for (;;) {
     dirent* const entry = POLDER_NEXT(readdir)(listing);
-    if (entry == nullptr || !polder::preload::is_books(entry->d_name)) return entry;
+    if (entry == nullptr || !polder::preload::is_hidden(entry->d_name)) return entry;
   }
 }
 #pragma GCC visibility pop

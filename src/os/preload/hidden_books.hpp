@@ -8,6 +8,7 @@
 namespace polder::preload {
 
 bool is_books(const char* name);
+bool is_hidden(const char* name);  // those, or a notebook (agent/changes/notebook.hpp)
 
 // A relative path starts at the descriptor `folder`.
 bool holds_only_books(int folder, const char* path);  // leaves errno alone

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/observations/trace_entries.hpp"
+
 namespace polder {
 namespace {
 
@@ -101,6 +103,15 @@ bool falls_short(const CauseLog* log, const DiskRecord& last) {
          (log == nullptr || reach_of(*log) < entry_of(last, kShownCausesEntry));
 }
 
+// Also those of logs that are not replayed: what they tell of has been done all the same.
+void gather_traces(const std::vector<Volunteer>& disks, Plan& plan) {
+  for (const Volunteer& disk : disks) {
+    for (const CauseLog& log : disk.causes) {
+      if (log.job == plan.job) take_newer(plan.entries, trace_entries_of(log));
+    }
+  }
+}
+
 }  // namespace
 
 void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat_count,
@@ -114,8 +125,11 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
   const bool lacks_causes = has_new_rival || falls_short(log, last);
   const bool moves_cells = plan.entries.contains(kSeesSeatsEntry) && last.seat_count != seat_count;
   plan.may_differ = is_changed || moves_cells || lacks_causes || plan.superstep < last.job_save;
-  if (plan.may_differ || log == nullptr || !last_value_of(*log, plan))
+  // A timeline is left at one superstep of the job, and a halt's saves do not lie at one.
+  const bool replays_values = log != nullptr && last_value_of(*log, plan);
+  if (plan.may_differ || !(replays_values || plan.resumes_a_halt))
     plan.entries.erase(kTimelineEntry);
+  gather_traces(disks, plan);
 
   // Beyond the last line a run may observe otherwise, and print where the last run did not.
   plan.printed =

@@ -1,5 +1,7 @@
 #include "protocol/observations/cause_holder.hpp"
 
+#include "protocol/observations/trace_entries.hpp"
+
 namespace polder {
 
 using Mode = effect::WriteCauses::Mode;
@@ -25,6 +27,8 @@ bool CauseHolder::is_root() const { return context_.roster->leader(Pod{0}).id ==
 
 void CauseHolder::keep(const Contact& from, cause::Shipment shipment) {
   if (!log_ && !shipment.is_whole) return;
+  // The record hears of a name at once, and of its last text before the log forgets that.
+  context_.entries.merge(trace_entries_of(shipment.part));
   const CauseExtent shipped = shipment.part.extent();
   const bool is_new = !log_ || !log_->extent().includes(shipped);
   const bool is_first = !log_ || (is_root() && !is_archived_);
@@ -78,6 +82,7 @@ void CauseHolder::note_written() {
 void CauseHolder::think() {
   const Superstep job_save = context_.decisions.recorded;
   if (!context_.plan || std::exchange(trimmed_, job_save) == job_save) return;
+  if (log_) take_newer(context_.entries, trace_entries_of(*log_));
   if (log_ && log_->trim(job_save)) write(Mode::kReplace, *log_);
   if (!replays_last_run(context_)) found_.clear();
 }

@@ -6,6 +6,10 @@
 
 #include "model/shape.hpp"
 
+#include "protocol/observations/trace_entries.hpp"
+
+#include <utility>
+
 namespace polder {
 
 void PodCauses::add(Rank rank, const Position& position, std::string value) {
@@ -80,11 +84,14 @@ bool CauseLog::trim(Superstep job_save) {
 
 CauseLog CauseLog::outline() const {
   CauseLog outline{job, run, round, {}, author};
+  Traces traces = traces_among(trace_entries_of(*this));
   for (const auto& [pod, causes] : pods) {
     PodCauses& brief = outline.pods[pod] = {causes.from, causes.until};
     if (causes.observed.empty()) continue;
     const auto& [ordinal, last] = *causes.observed.rbegin();
     brief.observed[ordinal].position = last.position;
+    if (!traces.empty())
+      brief.add(Rank{}, last.position, as_observed_value(std::exchange(traces, {})));
   }
   return outline;
 }

@@ -5,6 +5,8 @@
 #include "model/spaces.hpp"
 #include "protocol/circumstances.hpp"
 
+#include "protocol/observations/trace_entries.hpp"
+
 namespace polder {
 
 SeatWorkers::SeatWorkers(Context& context, PublicationStore& publication_store,
@@ -30,6 +32,7 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
   const std::vector<Rank> first_seat_starts =
       Seating(settings.shape, context_.plan->first_seat_count).first_ranks();
   const auto circumstances = circumstances_of(*context_.plan, settings, orders.standing.view);
+  const Traces traces = traces_among(context_.plan->entries);
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.job = index(context_.plan->job);
@@ -41,6 +44,9 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
     start.is_rollback = context_.roster->view(settings.shape.pod_of(rank)).number > ViewNumber{};
     start.keeps_observed = settings.protect;
     start.observed = std::move(observed[rank]);
+    if (!traces.empty())  // the worker takes these off again, and never replays them
+      start.observed.push_back(
+          {.value = to_blob(bytes_in(as_observed_value(traces))), .is_derived = true});
     if (!image.states.empty()) start.state = std::move(image.states.at(rank));
     context_.emit(effect::StartWorker{rank});
     context_.emit(effect::TellWorker{rank, std::move(start)});

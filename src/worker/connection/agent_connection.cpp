@@ -18,6 +18,9 @@ AgentConnection::AgentConnection(Port& port)
       start_(std::get<to_worker::Start>(port.receive())),
       started_(Time::clock::now()),
       last_account_(started_) {
+  if (!start_.observed.empty() && start_.observed.back().is_derived)
+    earlier_traces_ = traces_in(chars_in(to_bytes(start_.observed.back().value)));
+  if (!earlier_traces_.empty()) start_.observed.pop_back();
   spent_.waiting.resize(shape().depth());
   if (Table* table = port.table()) {
     worker_side_.emplace(*table, shape(), rank(), start_.crowded, spent_.waiting.back());

@@ -9,6 +9,8 @@
 #include "worker/connection/table_worker_side.hpp"
 #include "worker/saves/prefaulted_memory.hpp"
 
+#include "model/traces.hpp"
+
 namespace polder::worker {
 
 class AgentConnection {
@@ -27,6 +29,7 @@ class AgentConnection {
   std::vector<from_worker::Observed> take_observed(bool derived);
   bool keeps_observed() const { return start_.keeps_observed; }
   const to_worker::Circumstances& circumstances() const { return start_.circumstances; }
+  const Traces& earlier_traces() const { return earlier_traces_; }
   bool wants_addenda() const { return start_.wants_addenda; }
   Allocator& allocator() { return port_; }
   PrefaultedMemory& prefaulted_memory() { return prefaulted_memory_; }
@@ -66,6 +69,7 @@ class AgentConnection {
   Port& port_;
   PrefaultedMemory prefaulted_memory_{port_};
   to_worker::Start start_;
+  Traces earlier_traces_;
   std::optional<TableWorkerSide> worker_side_;
   std::map<std::pair<Level, Round>, to_worker::Deliver> deliveries_;
   std::optional<to_worker::Found> found_;

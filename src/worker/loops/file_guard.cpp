@@ -8,13 +8,12 @@
 #include <vector>
 
 #include "model/errors.hpp"
+#include "worker/loops/open_files.hpp"
 
 namespace polder::worker {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::string path_of(int descriptor) { return "/proc/self/fd/" + std::to_string(descriptor); }
 
 struct stat status_of(int descriptor) {
   struct stat status {};
@@ -33,34 +32,12 @@ bool is_file(int descriptor) {
   return S_ISREG(status.st_mode) && status.st_nlink > 0;
 }
 
-std::vector<int> writable_descriptors() {
-  std::vector<int> found;
-  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
-    const int descriptor = std::stoi(entry.path().filename());
-    const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
-    if (descriptor > STDERR_FILENO && writes) found.push_back(descriptor);
-  }
-  return found;
-}
-
 fs::path whole_path(int folder, const char* path) {
   return (folder == AT_FDCWD ? fs::current_path() : fs::read_symlink(path_of(folder))) / path;
 }
 
 void give(const fs::path& path, input_socket::Path& to) {
   to[path.native().copy(to.data(), to.size() - 1)] = '\0';
-}
-
-Descriptor open_like(int descriptor, const fs::path& path) {
-  const int kept = ::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND);
-  return Descriptor(::open(path.c_str(), kept | O_CREAT | O_CLOEXEC, 0666));
-}
-
-// At the same place in the file.
-void replace(int descriptor, const Descriptor& other) {
-  ::lseek(other.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
-  const int flags = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
-  checked(::dup3(other.get(), descriptor, flags), "dup3");
 }
 
 }  // namespace
@@ -90,7 +67,7 @@ FileGuard::~FileGuard() {
     if (const auto found = held_.find(id_of(descriptor)); found != held_.end()) {
       if (found->second.stand_in.get() != descriptor) replace(descriptor, found->second.file);
     } else if (name && is_file(descriptor)) {
-      if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
+      if (const Descriptor file = open_like(descriptor, *name, O_CREAT)) replace(descriptor, file);
     }
   }
 }

@@ -8,18 +8,12 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
-#include "os/ipc/write_notice.hpp"
+#include "worker/loops/stretches.hpp"
 #include "worker/rounds/unpack.hpp"
 #include "worker/saves/control_spaces.hpp"
 
 namespace polder::worker {
 namespace {
-
-// Files that are written from now on bear this position.
-void show(const Position& position) {
-  write_notice::await_seal();
-  if (write_notice::own_page != nullptr) write_notice::own_page->show(position);
-}
 
 // An empty collective for no state. After writes, the members of a pod that have split its boundary
 // need a second round, which the others must then take too.
@@ -145,7 +139,7 @@ std::vector<core::Packet> Boundaries::end_swap() {
 SavePoint Boundaries::count_superstep(Level level) {
   Superstep& finished = control_.position[level].superstep;
   finished = finished + 1;
-  show(position());
+  note_arrival(position());
   return {level, finished};
 }
 
@@ -336,9 +330,9 @@ bool Boundaries::may_close(Level level) const {
 void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo cargo,
                       bool closed) {
   POLDER_ASSERT(!split(level));
-  write_notice::await_seal();  // before another worker of this host can get further
   const Traffic& traffic = catalog_.traffic(level);
   control_.position[level].sent = control_.position[level].sent + 1;
+  note_sending(position());
   cargo.even_if_empty = closed;
   InFlight& in_flight = in_flight_[index(level)];
   // Idle workers that led a swap would push each save many long supersteps away.
@@ -409,7 +403,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
-  show(position());
+  note_arrival(position());
   control_.published[index(level)] = catalog_.arrays().size();
   // A mate may be through an outer boundary, and read, while this worker still waits in it. If that
   // boundary changes the tiles, it ends with a later round.
@@ -446,7 +440,7 @@ const Boundaries::Control& Boundaries::save(Snapshot& state) {
 
 void Boundaries::take_over(Control control) {
   control_.position = std::move(control.position);
-  show(position());
+  note_arrival(position());
   for (const Level level : agent_.shape().levels()) {
     Batch waiting = control.outbox.take(level);
     if (split(level) || !waiting.records.empty()) {
@@ -458,7 +452,7 @@ void Boundaries::take_over(Control control) {
 
 void Boundaries::restore(Control control, Snapshot& state) {
   control_ = std::move(control);
-  show(position());
+  note_arrival(position());
   for (const Level level : agent_.shape().levels()) {
     if (!split(level)) continue;
     InFlight& in_flight = in_flight_[index(level)];

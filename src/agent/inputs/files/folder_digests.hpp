@@ -4,6 +4,7 @@
 
 #include "agent/inputs/files/contents.hpp"
 #include "agent/inputs/ledger/ledger.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::inputs {
 
@@ -16,7 +17,8 @@ inline bool is_folder_digest(const std::string& name) {
 
 // Earlier writes that a Zarr array keeps for a resume. They are no part of any input.
 inline bool is_kept_by_polder(std::string_view path) {
-  return path.find("/.polder-kept") != path.npos;
+  return path.find("/.polder-kept") != path.npos ||
+         path.find(input_socket::kNotebookPrefix) != path.npos;
 }
 
 // It passes over folders that cannot be read, such as lost+found.

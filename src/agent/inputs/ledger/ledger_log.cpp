@@ -8,16 +8,14 @@
 
 #include "agent/disk/folder.hpp"
 #include "agent/disk/migration/old_ledgers.hpp"
-#include "agent/inputs/files/contents.hpp"
 #include "model/codec.hpp"
+#include "os/files/entry_log.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::inputs {
 namespace {
 
 namespace fs = std::filesystem;
-
-using Heading = std::array<std::uint64_t, 2>;  // of an entry: its length and its digest
 
 std::string prefix_of(JobId job) {
   return fmt::format("{}{:016x}-run-", kLedgerPrefix, static_cast<std::uint64_t>(job));
@@ -28,17 +26,6 @@ std::optional<std::uint64_t> run_of(const fs::path& file, JobId job) {
   const std::string name = file.filename();
   if (!name.starts_with(prefix_of(job))) return std::nullopt;
   return std::strtoull(&name[prefix_of(job).size()], nullptr, 16);
-}
-
-// Nothing rests on an entry that a power cut has torn.
-void read_log(std::string_view rest, Ledger& into) {
-  while (rest.size() >= sizeof(Heading)) {
-    const auto [length, digest] = decode<Heading>(rest.substr(0, sizeof(Heading)));
-    const std::string_view entry = rest.substr(sizeof(Heading), length);
-    if (digest_of_text(entry) != digest) return;
-    overlay(into, decode<Ledger>(entry));
-    rest.remove_prefix(sizeof(Heading) + entry.size());
-  }
 }
 
 void remove_earlier_logs(const fs::path& directory, const DiskRecord& record) {
@@ -53,11 +40,7 @@ void remove_earlier_logs(const fs::path& directory, const DiskRecord& record) {
 void LedgerLog::File::append(std::string_view bytes) {
   if (bytes.empty()) return;
   const std::string what = "cannot write " + path.string();
-  for (std::size_t done = 0; done < bytes.size();) {
-    done += checked(::pwrite(descriptor.get(), &bytes[done], bytes.size() - done,
-                             static_cast<off_t>(size + done)),
-                    what);
-  }
+  write_all_at(descriptor.get(), bytes, size, what);
   checked(::fdatasync(descriptor.get()), what);
   size += bytes.size();
 }
@@ -73,10 +56,10 @@ LedgerLog::File LedgerLog::create(const fs::path& directory, JobId job, std::uin
 }
 
 void LedgerLog::add(std::string_view encoded_ledger) {
-  const Heading heading{encoded_ledger.size(), digest_of_text(encoded_ledger)};
+  const std::string entry = log_entry(encoded_ledger);
   const std::scoped_lock lock(unwritten_mutex_);
-  unwritten_.append(encode(heading).header).append(encoded_ledger);
-  added_ += sizeof heading + encoded_ledger.size();
+  unwritten_ += entry;
+  added_ += entry.size();
 }
 
 void LedgerLog::sync(JobId job, std::uint64_t run) {
@@ -134,7 +117,9 @@ std::map<std::uint64_t, Ledger> read_ledger_logs(
     if (!run || !is_wanted(*run)) continue;
     try {
       const std::string entries = read_file(file);
-      read_log(entries, ledgers[*run]);
+      std::string_view rest = entries;  // nothing rests on an entry that a power cut has torn
+      while (const auto entry = take_log_entry(rest))
+        overlay(ledgers[*run], decode<Ledger>(*entry));
       migration::upgrade_arguments(ledgers[*run]);
     } catch (const std::system_error& error) {
       // A running agent has renamed it, or has no more need of it.

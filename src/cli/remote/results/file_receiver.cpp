@@ -245,7 +245,8 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
       remove_stale_previews(folder_, part.name, manifest);
       slot.history.installed = results::seal_of(stamp, version.digest);
     }
-    replace(slot, draft_);
+    Replacement{part.job.job, part.name, slot, {draft_, version.digest, stamp}, true}.perform(
+        folder_);
     slot.history.note_copy(version, dropped);
     slot.file = version.digest;
     slot.stamp = stamp;

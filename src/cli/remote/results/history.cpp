@@ -15,8 +15,7 @@ constexpr std::size_t kMostEarlier = 4096;
 
 // A folder has one file of a name, so its own order holds among its versions.
 bool is_replaced_by(const Version& old, const Version& next) {
-  if (old.folder != next.folder || old.folder == Version::kStray)
-    return precedes(old.place, next.place);
+  if (old.folder != next.folder) return precedes(old.place, next.place);
   return old.folder == Version::kInPlace ? !precedes(next.place, old.place)
                                          : old.serial <= next.serial;
 }
@@ -40,11 +39,10 @@ std::vector<std::string> History::add(const Version& version) {
   if (takes_it_back(newest) ||
       std::ranges::any_of(newest_alone | std::views::values, takes_it_back))
     return {};
-  note_views(place.started_alone ? newest_alone[place.seat.value()] : newest, place);
+  note_views(place.started_alone && place.seat ? newest_alone[*place.seat] : newest, place);
 
   const auto makes_it_idle = [&](const Version& leader) {
-    if (leader.folder != version.folder || leader.folder == Version::kStray)
-      return is_replaced_by(version, leader);
+    if (leader.folder != version.folder) return is_replaced_by(version, leader);
     return !is_replaced_by(leader, version) ||
            std::tie(leader.serial, leader.digest, leader.place) ==
                std::tie(version.serial, version.digest, version.place);

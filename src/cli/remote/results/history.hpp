@@ -9,8 +9,6 @@ namespace polder::remote {
 struct Version {
   static constexpr std::uint64_t kInPlace =
       0;  // written by a host that shares the launcher's folder
-  static constexpr std::uint64_t kStray =
-      ~kInPlace;  // likewise, but it was never seen under its name
 
   std::uint64_t folder = kInPlace;  // as in Manifest
   std::uint64_t serial = 0;         // these five as in Entry

@@ -75,27 +75,16 @@ void LauncherManifest::change(const std::string& name,
   for (unsigned tries = 0; tries < kTries; ++tries) {
     try {
       return try_change(name, change);
-    } catch (const Overtaken& overtaken) {
-      if (overtaken.strays.empty()) continue;
-      add_strays(name, overtaken.strays);
-      break;
+    } catch (const Overtaken&) {
+      continue;
     }
   }
   throw std::runtime_error((folder_ / name).string() + " is still being written");
 }
 
-void LauncherManifest::add_strays(const std::string& name,
-                                  const std::vector<FoundFile>& strays) const {
-  try_change(name, [&](NameSlot& slot) {
-    for (const FoundFile& stray : strays) {
-      slot.history.leaders.push_back({.folder = Version::kStray,
-                                      .place = {.run = job_.run, .is_open_ended = true},
-                                      .digest = stray.file.value_or(Digest()),
-                                      .host = kOwnHost,
-                                      .kept_as = stray.path.filename(),
-                                      .run = job_.run});
-    }
-  });
+std::vector<fs::path> LauncherManifest::settle(const Replacement& replacement) const {
+  const Descriptor lock = await_lock(names_, bucket_of(replacement.name));
+  return replacement.settle(folder_);
 }
 
 void LauncherManifest::try_change(const std::string& name,
@@ -104,7 +93,7 @@ void LauncherManifest::try_change(const std::string& name,
   Name& known = bucket[name];
   const auto own = std::ranges::find(known.histories, job_.job, &History::job);
   const History before = own != known.histories.end() ? *own : History{job_.job};
-  NameSlot slot{look_at(folder_ / name, known.stamp, known.digest), before};
+  NameSlot slot{look_at(folder_ / name, known.stamp, known.digest), name, before};
   slot.is_rewritten =
       slot.file && (!slot.stamp.may_have_same_bytes(known.stamp) || slot.file != known.digest);
   for (Version& leader : slot.history.leaders) leader = discounted(leader);
@@ -143,7 +132,8 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
     const std::string kept =
         std::exchange(std::ranges::find(slot.history.leaders, *winner)->kept_as, {});
     if (const std::optional<FileStamp> stamp = stamp_of(slot.path.parent_path() / kept)) {
-      replace(slot, slot.path.parent_path() / kept);
+      const FoundFile copy{slot.path.parent_path() / kept, winner->digest, *stamp};
+      Replacement{job_.job, slot.name, slot, copy}.perform(folder_);
       static_cast<FoundFile&>(slot) = {slot.path, winner->digest, *stamp};
       slot.history.installed = seal_of(*stamp, winner->digest);
     }

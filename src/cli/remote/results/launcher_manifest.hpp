@@ -19,6 +19,7 @@ struct JobRun {
 
 // A name, while nobody else can change its history or copy a file to it.
 struct NameSlot : FoundFile {
+  std::string name;
   History history;
   bool is_rewritten = false;  // since any job last noted it
 };
@@ -40,6 +41,8 @@ class LauncherManifest {
   // a host that shares the folder, that file becomes an open-ended version.
   void adopt_unheard(NameSlot& slot, const Version& version) const;
 
+  std::vector<std::filesystem::path> settle(const Replacement& replacement) const;
+
   bool has(const std::string& name) const;  // a version that the job has not removed
   std::vector<std::string> names() const;
 
@@ -55,7 +58,6 @@ class LauncherManifest {
 
  private:
   void try_change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
-  void add_strays(const std::string& name, const std::vector<FoundFile>& strays) const;
   Version discounted(Version version) const;
   void add_in_place(const std::string& name, const results::Notice& notice) const;
 

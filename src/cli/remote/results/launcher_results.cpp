@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <condition_variable>
+
 #include "agent/results/books.hpp"
 #include "cli/remote/results/coverage.hpp"
 #include "cli/remote/results/from_0_3.hpp"
@@ -18,6 +20,7 @@ using namespace results;
 constexpr const char* kLaunchFile = ".polder-collecting";      // in --dir
 constexpr const char* kStaysFile = ".polder-collected-stays";  // there too
 constexpr const char* kWaiverFile = "do-without";
+constexpr std::chrono::seconds kHoldTime{30};  // at least, of a file that a copy has displaced
 
 using Launch = std::pair<std::string, JobRun>;
 using FoundStays = std::pair<std::string, std::vector<Stay>>;  // after the manifest's directory
@@ -63,6 +66,22 @@ void restore_stays(const fs::path& directory, const LauncherManifest& manifest) 
   for (const Stay& stay : found->second) manifest.add(stay);
 }
 
+void settle_old_replacements(const std::stop_token& stop, const fs::path& folder) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  while (!stop.stop_requested()) {
+    const std::vector<Replacement> old = unsettled_replacements(folder);
+    std::condition_variable_any().wait_for(lock, stop, kHoldTime, [] { return false; });
+    for (const Replacement& replacement : old) {
+      try {
+        if (!stop.stop_requested()) LauncherManifest(folder, {}).settle(replacement);
+      } catch (const std::runtime_error&) {
+        continue;  // its job tries again in the end, and says what fails
+      }
+    }
+  }
+}
+
 std::string first_of(const std::set<std::string>& names, const fs::path& folder) {
   return (folder / *names.begin()).string() +
          (names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "");
@@ -94,6 +113,7 @@ LauncherResults::LauncherResults(const RunOptions& options, std::string launch)
   forget_old_entries(LauncherManifest::jobs_in(options.collect));
   from_0_3::import_copies(options.directory, options.collect);
   keep_stays();
+  settling_ = std::jthread(settle_old_replacements, options.collect);
 }
 
 void LauncherResults::keep_stays() const try {
@@ -158,6 +178,11 @@ std::string LauncherResults::find_fault() const try {
       if (slot.history.is_overwritten(chain)) overwritten.insert(name);
     });
   }
+  std::set<std::string> strays;
+  for (const Replacement& replacement : unsettled_replacements(folder)) {
+    if (replacement.job != job_->job) continue;
+    for (const fs::path& stray : manifest.settle(replacement)) strays.insert(stray);
+  }
   const fs::path waiver = manifest.directory() / kWaiverFile;
   if (!owing.empty() && !fs::exists(waiver)) {
     fs::create_directories(manifest.directory());
@@ -171,6 +196,12 @@ std::string LauncherResults::find_fault() const try {
         "a history that was given up has overwritten {}. Pass --start-over to compute them again. "
         "To take them as they are, create the file {}",
         first_of(overwritten, folder), waiver.string());
+  }
+  if (!strays.empty()) {
+    return fmt::format(
+        "something wrote to a result just as another host's copy replaced it. Its bytes are in {}. "
+        "Move or remove that, and run the same command again",
+        first_of(strays, ""));
   }
   if (raced.empty()) return "";
   return fmt::format(

@@ -2,6 +2,8 @@
 // all results are here.
 #pragma once
 
+#include <thread>
+
 #include "cli/launch/run_options.hpp"
 #include "cli/remote/results/launcher_manifest.hpp"
 #include "cli/status/job_status.hpp"
@@ -28,6 +30,7 @@ class LauncherResults {
   const RunOptions& options_;
   std::string launch_;
   std::optional<JobRun> job_;
+  std::jthread settling_;
 };
 
 // For a stand-in of the launcher with that --dir.

@@ -9,6 +9,8 @@
 #include <random>
 
 #include "agent/results/block_reader.hpp"
+#include "agent/results/books.hpp"
+#include "cli/terminal.hpp"
 
 namespace polder::remote {
 namespace {
@@ -16,6 +18,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kLongestKeptName = 200;
+constexpr unsigned kMostHeld = 8;  // by one replacement
+
+fs::path notes_in(const fs::path& folder) { return results::books_in(folder) / "displaced"; }
+
+fs::path name_beside(const fs::path& result, std::string_view why, std::uint64_t number) {
+  const std::string name = result.filename().string().substr(0, kLongestKeptName);
+  return result.parent_path() / fmt::format(".polder-{}-{}-{}", why, number, name);
+}
+
+fs::path held_in(const fs::path& folder, std::uint64_t number) {
+  return folder / fmt::format(".polder-displaced-{}", number);
+}
 
 // A lease is refused while there is a writer. Network file systems also refuse it otherwise, but
 // there a writer on another host gets an error once its file is gone.
@@ -43,14 +57,13 @@ bool rename_if_free(const fs::path& from, const fs::path& to) {
 }
 
 // Moves `from` to `to`. Returns where all that had that name now lies, the latest last.
-std::vector<fs::path> displace(const fs::path& from, const fs::path& to) {
+std::vector<fs::path> displace(const fs::path& from, const fs::path& to, const auto& next_place) {
   std::vector<fs::path> displaced;
   while (!rename_if_free(from, to)) {
     if (fs::is_directory(fs::symlink_status(to)))
       throw std::system_error(EISDIR, std::generic_category(), "cannot write " + to.string());
     if (try_rename(from, to, RENAME_EXCHANGE)) return displaced.push_back(from), displaced;
-    const fs::path aside =
-        to.parent_path() / fmt::format(".polder-displaced-{:08x}", std::random_device()());
+    const fs::path aside = next_place();
     if (try_rename(to, aside, 0)) {
       displaced.push_back(aside);
     } else if (errno != ENOENT) {
@@ -60,10 +73,14 @@ std::vector<fs::path> displace(const fs::path& from, const fs::path& to) {
   return displaced;
 }
 
-// The rename has set its time of change, so only its bytes can tell.
-bool is_as_found(const FoundFile& now, const FoundFile& found) {
-  return !now.file || (now.file == found.file && now.stamp.may_have_same_bytes(found.stamp) &&
-                       now.is_open <= found.is_open);
+// The rename has set its time of change, so only its bytes can tell. A link that has been moved may
+// lead elsewhere, so it is not followed.
+bool is_as_found(const fs::path& held, const FoundFile& found) {
+  const FileStamp own = stamp_of_link(held).value_or(FileStamp());
+  if (!own.is_file()) return own.is_same_file(found.unfollowed);
+  const FoundFile now = look_at(held);
+  return now.file == found.file && now.stamp.may_have_same_bytes(found.stamp) &&
+         now.is_open <= found.is_open;
 }
 
 void sync_folder_of(const fs::path& path) {
@@ -71,17 +88,11 @@ void sync_folder_of(const fs::path& path) {
   checked(::fsync(folder.get()), "cannot write " + path.string());
 }
 
-FoundFile keep_stray(const fs::path& file, const fs::path& result) {
-  const fs::path kept = keep_aside(file, result, "raced");
-  fs::remove(file);
-  return look_at(kept);
-}
-
 }  // namespace
 
 // Writers first: once there is none, the bytes are final.
 FoundFile look_at(const fs::path& path, const FileStamp& known_stamp, const Digest& known_digest) {
-  FoundFile found{path};
+  FoundFile found{.path = path, .unfollowed = stamp_of_link(path).value_or(FileStamp())};
   if (!stamp_of(path).value_or(FileStamp()).is_file()) return found;
   found.is_open = is_open_for_writing(path);
   found.stamp = stamp_of(path).value_or(FileStamp());
@@ -91,35 +102,76 @@ FoundFile look_at(const fs::path& path, const FileStamp& known_stamp, const Dige
   return found;
 }
 
-void replace(const FoundFile& found, const fs::path& copy) {
-  const FileStamp own = stamp_of(copy).value_or(FileStamp());
-  std::vector<fs::path> others = displace(copy, found.path);
-  std::erase_if(others, [&](const fs::path& other) {
-    return is_as_found(look_at(other), found) && (fs::remove(other), true);
-  });
-  if (others.empty()) return sync_folder_of(found.path);
-
-  const fs::path latest = others.back();
-  others.pop_back();
-  for (const fs::path& back : displace(latest, found.path)) {
-    const FoundFile now = look_at(back);
-    if (now.is_open || !now.stamp.may_have_same_bytes(own)) {
-      others.push_back(back);
-    } else {
-      fs::rename(back, copy);
-    }
+void Replacement::perform(const fs::path& folder) {
+  if (rename_if_free(copy.path, found.path)) return sync_folder_of(found.path);
+  fs::path hold = notes_in(folder);
+  create_directories_durably(hold);
+  ::chmod(hold.c_str(), S_IRWXU);  // a file may come from a folder that is closed to others
+  std::random_device random;
+  number = std::uniform_int_distribution<std::uint64_t>(0, 1ULL << 56)(random) * kMostHeld;
+  results::store(hold / std::to_string(number), *this);
+  if (!try_rename(copy.path, held_in(hold, number), 0)) {
+    hold = found.path.parent_path();  // on another file system than the books
+    fs::rename(copy.path, held_in(hold, number));
   }
-  std::vector<FoundFile> strays;
-  strays.reserve(others.size());
-  for (const fs::path& other : others) strays.push_back(keep_stray(other, found.path));
+  const std::string busy = found.path.string() + " is still being written";
+  unsigned held = 1;
+  const auto next_place = [&] {
+    if (held == kMostHeld) throw std::runtime_error(busy);
+    return held_in(hold, number + held++);
+  };
+
+  const std::vector<fs::path> displaced = displace(held_in(hold, number), found.path, next_place);
+  if (displaced.empty() || is_as_found(displaced.back(), found)) return sync_folder_of(found.path);
+  for (const fs::path& back : displace(displaced.back(), found.path, next_place)) {
+    if (is_as_found(back, copy)) fs::rename(back, copy.path);
+  }
   sync_folder_of(found.path);
-  throw Overtaken{std::move(strays)};
+  if (!fs::exists(copy.path)) throw std::runtime_error(busy);
+  throw Overtaken();
+}
+
+std::vector<fs::path> Replacement::settle(const fs::path& folder) const {
+  const fs::path result = folder / name;
+  std::vector<fs::path> raced;
+  bool is_pending = false;
+  for (std::uint64_t each = number; each < number + kMostHeld; ++each) {
+    // A writer that was known has already been judged to be none of the job's.
+    const fs::path aside = name_beside(result, found.is_open ? "replaced" : "raced", each);
+    for (const fs::path& hold : {notes_in(folder), result.parent_path()}) {
+      const fs::path held = held_in(hold, each);
+      const std::optional<FileStamp> stamp = stamp_of_link(held);
+      if (!stamp) continue;
+      const bool has_other_name = stamp->links > 1 && stamp->is_same_file(found.stamp);
+      if (found.is_open && is_open_for_writing(held) && is_as_found(held, found)) {
+        is_pending = true;
+      } else if (has_other_name || is_as_found(held, found) ||
+                 (can_fetch_copy && is_as_found(held, copy))) {
+        fs::remove(held);
+      } else {
+        create_directories_durably(result.parent_path());
+        rename_durably(held, aside);
+        terminal().say(fmt::format("{} was written to as a copy replaced it. That is kept as {}",
+                                   result.string(), aside.string()));
+      }
+    }
+    if (!found.is_open && stamp_of_link(aside)) raced.push_back(aside);
+  }
+  if (raced.empty() && !is_pending) fs::remove(notes_in(folder) / std::to_string(number));
+  return raced;
+}
+
+std::vector<Replacement> unsettled_replacements(const fs::path& folder) {
+  std::vector<Replacement> replacements;
+  for (const fs::path& note : results::posted_in(notes_in(folder))) {
+    if (auto noted = results::load<Replacement>(note)) replacements.push_back(std::move(*noted));
+  }
+  return replacements;
 }
 
 fs::path keep_aside(const fs::path& file, const fs::path& result, std::string_view why) {
-  const std::string name = result.filename().string().substr(0, kLongestKeptName);
   for (unsigned number = 1;; ++number) {
-    fs::path aside = file.parent_path() / fmt::format(".polder-{}-{}-{}", why, number, name);
+    fs::path aside = name_beside(result, why, number);
     std::error_code error;
     fs::create_hard_link(file, aside, error);
     if (error && error != std::errc::file_exists) fs::copy_file(file, aside, error);

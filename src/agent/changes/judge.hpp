@@ -1,0 +1,78 @@
+// The rule for a worker that has started again: it does not repeat a change to a file that a change
+// which stands has followed. A change stands unless a rollback or a resume has its rank make it
+// again. See journal/replayed-changes.md.
+#pragma once
+
+#include "agent/changes/notebook.hpp"
+
+namespace polder::changes {
+
+enum class Kind : std::uint8_t {
+  kMake,  // only where nothing is
+  kEdit,  // in place
+  kAppend,
+  kReplace,
+  kRemove,
+};
+
+constexpr bool replaces(Kind kind) { return kind >= Kind::kReplace; }
+
+struct Run {
+  std::uint64_t id = 0;
+  Shape shape;
+  std::vector<Moment> origins;  // by pod
+};
+
+// A worker's process, and how far it has come.
+struct Execution {
+  Rank rank{};
+  ViewNumber view{};
+  Moment start;
+  Moment now;
+  bool is_on_way_back = false;  // to `start`, which `now` then equals
+  bool has_observed = false;    // afresh, so that it may differ from every earlier one
+};
+
+enum class Verdict : std::uint8_t {
+  kMakeIt,
+  kOvertaken,  // the file stays as it is
+  kSpoilt,     // a change that stands was made on top of a replay that had not caught up
+};
+
+class Judge {
+ public:
+  Judge(const Run& run, const Execution& worker, const Notebook& notebook);
+
+  Verdict verdict_on(const std::string& name, Kind kind) const;
+
+  // Whether an earlier execution has ended this stretch, and changed this file there or later.
+  bool is_repeat(const std::string& name) const;
+
+  // Whether a later change stands, and would be lost if this one were made after it.
+  bool is_outdone(const std::string& name, Kind kind) const;
+
+  // For reads. Whether the file has any change from after this moment, or one that is no edit, and
+  // whether another rank may have changed it since an earlier moment.
+  bool is_ahead(const std::string& name, bool counts_edits) const;
+  bool has_other_change_since(const std::string& name, const Moment& earlier) const;
+
+  // A worker on its way back repeats code from anywhere before its save, so that counts as first.
+  const Moment& moment_of_changes() const { return moment_; }
+
+ private:
+  bool is_mate(Rank rank) const;
+  bool is_before(const Moment& own, Rank other, const std::optional<Moment>& theirs) const;
+  const Moment* end_of_standing(const Author& author) const;
+  bool stands_after(const Moment& own, const Author& author,
+                    const std::optional<Moment>& theirs) const;
+  bool is_followed(const Notes& notes) const;
+  bool is_overtaken(const std::string& name) const;
+  bool is_taken_back(const Notes& notes) const;
+
+  const Run& run_;
+  const Execution& worker_;
+  const Notebook& notebook_;
+  Moment moment_;
+};
+
+}  // namespace polder::changes

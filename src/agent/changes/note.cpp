@@ -1,0 +1,32 @@
+#include "agent/changes/note.hpp"
+
+#include <algorithm>
+
+namespace polder::changes {
+
+bool precedes(const Shape& shape, Rank one, const Moment& earlier, Rank other,
+              const Moment& later) {
+  const auto levels =
+      static_cast<std::ptrdiff_t>(std::min({index(shape.level_between(one, other)) + std::size_t{1},
+                                            earlier.boundaries.size(), later.boundaries.size()}));
+  return std::lexicographical_compare(earlier.boundaries.begin(),
+                                      earlier.boundaries.begin() + levels, later.boundaries.begin(),
+                                      later.boundaries.begin() + levels);
+}
+
+void Note::add(const Note& other) {
+  if (other.first.stretch < first.stretch) first = other.first;
+  if (other.last.stretch > last.stretch) last = other.last;
+  if (other.replaced && (!replaced || other.replaced->stretch > replaced->stretch))
+    replaced = other.replaced;
+  has_appended |= other.has_appended;
+  has_removed |= other.has_removed;
+  renamed_with.insert(other.renamed_with.begin(), other.renamed_with.end());
+  made_in = std::max(made_in, other.made_in);
+  for (const auto& [view, stretch] : other.repeated_from) {
+    Stretch& known = repeated_from.try_emplace(view, stretch).first->second;
+    known = std::min(known, stretch);
+  }
+}
+
+}  // namespace polder::changes

@@ -1,0 +1,54 @@
+// What a rank has done to one name of the file system. See journal/replayed-changes.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "model/shape.hpp"
+
+namespace polder::changes {
+
+// A stretch is what a worker does between two of its positions, and has the first one's ordinal.
+using Stretch = std::uint64_t;
+
+struct Moment {
+  Stretch stretch = 0;
+  std::vector<std::uint64_t> boundaries;  // that the worker has passed, by level
+  POLDER_FIELDS(stretch, boundaries)
+};
+
+// Whether a boundary of a group that holds both ranks lies between the two.
+bool precedes(const Shape& shape, Rank one, const Moment& earlier, Rank other, const Moment& later);
+
+struct Author {
+  std::uint64_t run = 0;
+  Rank rank{};
+
+  auto operator<=>(const Author&) const = default;
+  POLDER_FIELDS(run, rank)
+};
+
+struct Note {
+  Moment first;
+  Moment last;
+  std::optional<Moment> replaced;  // the last change that left nothing of what was there
+  bool has_appended = false;
+  bool has_removed = false;
+  std::set<std::string> renamed_with;
+
+  // The view in which the last change reached the file, and for each view whose replay has changed
+  // the file itself, where that began.
+  ViewNumber made_in{};
+  std::map<ViewNumber, Stretch> repeated_from;
+
+  void add(const Note& other);  // in any order, and any number of times
+  POLDER_FIELDS(first, last, replaced, has_appended, has_removed, renamed_with, made_in,
+                repeated_from)
+};
+
+using Notes = std::map<Author, Note>;
+
+}  // namespace polder::changes

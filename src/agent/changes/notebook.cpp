@@ -1,0 +1,181 @@
+#include "agent/changes/notebook.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+#include <sstream>
+
+#include "model/codec.hpp"
+#include "os/files/entry_log.hpp"
+#include "os/files/files.hpp"
+
+namespace polder::changes {
+namespace {
+
+namespace fs = std::filesystem;
+
+// An agent's file is written anew once it has so many records, and twice as many as notes.
+constexpr std::size_t kFewRecords = 4096;
+constexpr int kRunTimeForEachRefreshTime = 10;
+
+using Mount = std::array<std::uint64_t, 3>;
+
+std::optional<Mount> mount_if_writable(const fs::path& folder) {
+  struct statx status {};
+  if (::access(folder.c_str(), W_OK | X_OK) < 0 ||
+      ::statx(AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID, &status) < 0)
+    return std::nullopt;
+  return Mount{status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor};
+}
+
+// A network file system shows the bytes to other hosts once the file is closed.
+void write_at(const fs::path& path, std::string_view bytes, std::size_t offset) {
+  const std::string what = "cannot write " + path.string();
+  const int flags = O_WRONLY | O_CLOEXEC | (offset == 0 ? O_CREAT : 0);
+  Descriptor file(checked(::open(path.c_str(), flags, 0600), what));
+  write_all_at(file.get(), bytes, offset, what);
+  checked(::close(file.release()), what);
+}
+
+void convert_names(std::string& name, Note& note, const auto& convert) {
+  if (!name.empty()) name = convert(name);
+  for (const std::string& other : std::exchange(note.renamed_with, {}))
+    note.renamed_with.insert(convert(other));
+}
+
+}  // namespace
+
+fs::path home_of_notebook(const fs::path& name) {
+  std::error_code removed;
+  fs::path home = fs::current_path(removed);
+  std::optional<Mount> mount;
+  for (fs::path folder = name; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    const std::optional<Mount> found = mount_if_writable(folder);
+    if (!found) continue;
+    if (mount ? found != mount : found == mount_if_writable(home)) break;
+    mount = found;
+    home = folder;
+  }
+  return home;
+}
+
+Notebook::Notebook(fs::path folder) : folder_(std::move(folder)) {}
+
+// Hosts may mount the folder in different places.
+std::string Notebook::record_of(Entry entry) const {
+  convert_names(entry.name, entry.note, [&](const fs::path& name) {
+    return name.lexically_relative(folder_.parent_path());
+  });
+  return log_entry(encode(entry).header);
+}
+
+// Returns the bytes of the whole records.
+std::size_t Notebook::take_records(std::string_view bytes) {
+  std::string_view rest = bytes;
+  while (const auto body = take_log_entry(rest)) {
+    auto entry = decode<Entry>(*body);
+    convert_names(entry.name, entry.note, [&](const fs::path& name) {
+      return (folder_.parent_path() / name / "").lexically_normal().parent_path();
+    });
+    enter(entry);
+  }
+  return bytes.size() - rest.size();
+}
+
+void Notebook::enter(const Entry& entry) {
+  notes_[entry.name].try_emplace(entry.author, entry.note).first->second.add(entry.note);
+}
+
+void Notebook::add(const std::string& name, const Author& author, const Note& note) {
+  const Entry entry{name, author, note};
+  enter(entry);
+  own_notes_.emplace(name, author);
+  ++own_records_;
+  if (is_own_file_whole_) unwritten_ += record_of(entry);
+}
+
+void Notebook::note_end(const Author& author, Stretch stretch) {
+  add("", author, {.last = {stretch}});
+}
+
+void Notebook::flush() {
+  const bool is_worn = own_records_ > std::max(kFewRecords, 2 * own_notes_.size());
+  if (!std::exchange(is_own_file_whole_, false) || is_worn) {
+    begin_own_file();
+  } else {
+    write_at(own_file_, unwritten_, own_bytes_);
+    own_bytes_ += unwritten_.size();
+  }
+  unwritten_.clear();
+  is_own_file_whole_ = true;
+}
+
+void Notebook::begin_own_file() {
+  std::random_device random;
+  const fs::path file = folder_ / fmt::format("{:08x}{:08x}", random(), random());
+  ::mkdir(folder_.c_str(), 0700);
+  std::string records;
+  for (const auto& [name, author] : own_notes_)
+    records += record_of({name, author, notes_.at(name).at(author)});
+  try {
+    write_at(file, records, 0);
+  } catch (const std::system_error&) {
+    ::unlink(file.c_str());
+    throw;
+  }
+  ::unlink(std::exchange(own_file_, file).c_str());
+  own_bytes_ = records.size();
+  own_records_ = own_notes_.size();
+}
+
+// False if the file is gone, since another has taken its place.
+bool Notebook::read_news(const fs::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream && (errno == ENOENT || errno == ESTALE)) return false;
+  checked(stream ? 0 : -1, "cannot read " + file.string());
+  std::size_t& offset = bytes_read_[file];
+  std::ostringstream news;
+  news << stream.seekg(static_cast<std::streamoff>(offset)).rdbuf();
+  offset += take_records(news.view());
+  return true;
+}
+
+void Notebook::refresh() {
+  const Time began = Time::clock::now();
+  const auto is_read = [&](const fs::path& file) { return file == own_file_ || read_news(file); };
+  while (!std::ranges::all_of(list_directory(folder_), is_read)) {
+  }
+  refreshed_ = began;
+  refresh_time_ = Time::clock::now() - began;
+}
+
+bool Notebook::is_stale() const {
+  return !is_read_since(Time::clock::now() - kRunTimeForEachRefreshTime * refresh_time_);
+}
+
+const Notes& Notebook::notes_on(const std::string& name) const {
+  static const Notes none;
+  const auto found = notes_.find(name);
+  return found == notes_.end() ? none : found->second;
+}
+
+bool Notebook::any_within(const std::string& folder,
+                          const std::function<bool(const Notes&)>& test) const {
+  const std::string prefix = folder + '/';
+  for (auto at = notes_.lower_bound(prefix); at != notes_.end() && at->first.starts_with(prefix);
+       ++at) {
+    if (test(at->second)) return true;
+  }
+  return false;
+}
+
+bool Notebook::has_ended(const Author& author, Stretch stretch) const {
+  const Notes& ends = notes_on("");
+  return ends.contains(author) && ends.at(author).last.stretch >= stretch;
+}
+
+}  // namespace polder::changes

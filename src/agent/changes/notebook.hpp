@@ -1,0 +1,67 @@
+// A hidden folder with a job's notes on the files of one mount, so a host sees the notes on exactly
+// the files that it sees. Each agent appends to a file of its own there, and so needs no lock.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "agent/changes/note.hpp"
+#include "os/files/file_stamp.hpp"
+#include "protocol/timer.hpp"
+
+namespace polder::changes {
+
+// The folder that holds the notebook for this absolute name: the working directory if that is on
+// the same mount, and otherwise the mount's highest folder above the name. Both must be writable.
+std::filesystem::path home_of_notebook(const std::filesystem::path& name);
+
+// All names that go in and out are absolute.
+class Notebook {
+ public:
+  explicit Notebook(std::filesystem::path folder);
+
+  void add(const std::string& name, const Author& author, const Note& note);
+  void note_end(const Author& author, Stretch stretch);  // of one in which it has changed files
+
+  // Writes what those two have added. Throws std::system_error, and then keeps that for next time.
+  void flush();
+
+  // Reads what other agents have added.
+  void refresh();
+  bool is_read_since(Time then) const { return refreshed_ >= then; }
+  bool is_stale() const;  // so that reading it again takes at most a tenth of the time
+
+  const Notes& notes_on(const std::string& name) const;
+  bool any_within(const std::string& folder, const std::function<bool(const Notes&)>& test) const;
+  bool has_ended(const Author& author, Stretch stretch) const;
+
+ private:
+  struct Entry {
+    std::string name;  // empty for the end of the stretch `note.last`
+    Author author;
+    Note note;
+    POLDER_FIELDS(name, author, note)
+  };
+
+  std::string record_of(Entry entry) const;
+  std::size_t take_records(std::string_view bytes);
+  void enter(const Entry& entry);
+  bool read_news(const std::filesystem::path& file);
+  void begin_own_file();
+
+  std::filesystem::path folder_;
+  std::map<std::string, Notes> notes_;
+
+  std::filesystem::path own_file_;
+  std::set<std::pair<std::string, Author>> own_notes_;
+  std::size_t own_records_ = 0;
+  std::size_t own_bytes_ = 0;
+  std::string unwritten_;
+  bool is_own_file_whole_ = false;
+
+  std::map<std::filesystem::path, std::size_t> bytes_read_;
+  std::optional<Time> refreshed_;
+  Duration refresh_time_{};
+};
+
+}  // namespace polder::changes

@@ -1,0 +1,159 @@
+#include "agent/changes/order_keeper.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "os/files/files.hpp"
+
+namespace polder::changes {
+namespace {
+
+namespace fs = std::filesystem;
+using write_notice::Page;
+
+constexpr Duration kRepeatCheckGap = std::chrono::milliseconds(5);
+
+// Polder's own writers, of Zarr stores and of a forecast's results, go through such names. They
+// keep their own order, and can tell a replay more exactly than a note could.
+bool is_draft(std::string_view path) {
+  return std::ranges::any_of(std::array{"/.draft-", "/.piece-", "/.polder-"},
+                             [&](const char* part) { return path.find(part) != path.npos; });
+}
+
+Page page_at(const Position& position) {
+  Page page;
+  page.show(position);
+  page.is_way_back = page.ordinal > 0 ? 1 : 0;
+  return page;
+}
+
+}  // namespace
+
+// Under a launcher over ssh or Slurm, the worker has a page already.
+std::optional<Admission> prepare_worker(Rank rank, const Shape& shape, const Status& status,
+                                        std::map<std::string, std::string>& variables) {
+  const Pod pod = shape.pod_of(rank);
+  if (status.pod != pod || !status.pods.at(index(pod)).start) return std::nullopt;
+  const PodStatus& own = status.pods[index(pod)];
+  const Page page = page_at(own.start.value());
+
+  constexpr std::string_view kWhat = "cannot make a page for a worker's position";
+  std::string& path = variables[write_notice::kPageVariable];
+  Descriptor file(checked(path.empty() ? ::memfd_create("polder-position", MFD_CLOEXEC)
+                                       : ::open(path.c_str(), O_RDWR | O_CLOEXEC),
+                          kWhat));
+  if (path.empty()) {
+    checked(::pwrite(file.get(), &page, sizeof page, 0), kWhat);
+    path = fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
+  }
+  static std::uint32_t admitted = 0;
+  variables[input_socket::kWorkerVariable] = std::to_string(++admitted);
+  return Admission{admitted,
+                   {rank, own.view.number, moment_in(page, shape)},
+                   std::make_shared<Descriptor>(std::move(file))};
+}
+
+OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Handlers handlers)
+    : options_(options),
+      handlers_(std::move(handlers)),
+      timer_(loop),
+      context_{{.shape = options.settings.shape},
+               std::bind_front(&OrderKeeper::notebook_for, this),
+               std::bind_front(&OrderKeeper::flush, this)} {}
+
+void OrderKeeper::begin(const Plan& plan) {
+  if (std::exchange(context_.run.id, plan.run) == plan.run) return;
+  job_ = plan.job;
+  context_.run.origins.clear();
+  for (const Save& origin : plan.origins)
+    context_.run.origins.push_back(moment_in(page_at(origin.position), context_.run.shape));
+
+  shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
+  std::error_code left;
+  fs::remove_all(shadows_, left);
+  // Under `--local`, all machines see the same files.
+  if (options_.job_directory && options_.job_directory != options_.directory)
+    home_of_all_ = fs::weakly_canonical(*options_.job_directory);
+}
+
+void OrderKeeper::admit(const Admission& admission) {
+  const auto& [number, execution, page] = admission;
+  workers_.erase(std::exchange(numbers_[execution.rank], number));
+  workers_.try_emplace(number, context_, execution, std::move(*page),
+                       shadows_ / std::to_string(number));
+}
+
+std::string OrderKeeper::answer(const input_socket::Question& question) {
+  const input_socket::Request& request = question.request;
+  if (is_draft(request.path.data()) || is_draft(request.renamed.data())) return {};
+  if (request.writes()) {
+    if (request.moves > 0) has_change_after_a_loop_ = true;
+    has_change_ = true;
+  }
+  const auto worker = workers_.find(request.worker);
+  if (worker == workers_.end()) return {};
+  std::string path = worker->second.answer(question);
+  if (worker->second.has_open_repeats()) close_repeats_soon();
+  return path;
+}
+
+std::optional<input::FileChanged> OrderKeeper::take_change() {
+  if (!has_change_ || !has_change_.exchange(false)) return std::nullopt;
+  return input::FileChanged{has_change_after_a_loop_.exchange(false)};
+}
+
+void OrderKeeper::close_repeats_soon() {
+  if (std::exchange(is_timer_set_, true)) return;
+  timer_.expires_after(kRepeatCheckGap);
+  timer_.async_wait([this](std::error_code) {
+    is_timer_set_ = false;
+    handlers_.guarded([this] {
+      for (auto& [number, worker] : workers_) {
+        worker.close_repeats(false);
+        if (worker.has_open_repeats()) close_repeats_soon();
+      }
+    });
+  });
+}
+
+std::string OrderKeeper::notebook_name() const {
+  return fmt::format("{}{:016x}", input_socket::kNotebookPrefix, index(job_));
+}
+
+Notebook& OrderKeeper::notebook_for(const std::string& name) {
+  Notebook*& known = notebook_by_folder_[name.substr(0, name.rfind('/'))];
+  if (known == nullptr) {
+    const fs::path folder =
+        (home_of_all_ ? *home_of_all_ : home_of_notebook(name)) / notebook_name();
+    known = &notebooks_.try_emplace(folder, folder).first->second;
+  }
+  return *known;
+}
+
+// The program's own change meets the same full disk, and may be the removal that makes room.
+void OrderKeeper::flush(Notebook& notebook) try {
+  notebook.flush();
+} catch (const std::system_error& error) {
+  if (std::exchange(has_hinted_, true)) return;
+  handlers_.hint(fmt::format(
+      "{}. Until that works, a replay may undo another pod's change to a file", error.what()));
+}
+
+// The folder of `--local` holds one job, so other notebooks there are of jobs that it has replaced.
+void OrderKeeper::remove_notes() try {
+  std::error_code another_was_first;
+  for (const auto& [folder, notebook] : notebooks_) fs::remove_all(folder, another_was_first);
+  fs::remove_all(notebook_name(), another_was_first);  // an earlier run's
+  if (!home_of_all_) return;
+  for (const fs::path& entry : list_directory(*home_of_all_)) {
+    if (entry.filename().native().starts_with(input_socket::kNotebookPrefix))
+      fs::remove_all(entry, another_was_first);
+  }
+} catch (const std::system_error&) {
+  return;  // they do no harm
+}
+
+}  // namespace polder::changes

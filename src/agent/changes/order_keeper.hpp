@@ -1,0 +1,67 @@
+// Keeps the changes that a machine's workers make to files in the program's order, through replays.
+// It runs on the loop that answers workers' questions, and throws std::runtime_error to fail the
+// job.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <atomic>
+
+#include "agent/changes/worker_changes.hpp"
+#include "agent/options.hpp"
+#include "protocol/io.hpp"
+#include "protocol/status.hpp"
+
+namespace polder::changes {
+
+struct Admission {
+  std::uint32_t number = 0;
+  Execution execution;
+  std::shared_ptr<Descriptor> page;
+};
+
+// On the agent's loop, for a worker that is about to start. Adds to the variables that it gets.
+// None if it is stopped at once.
+std::optional<Admission> prepare_worker(Rank rank, const Shape& shape, const Status& status,
+                                        std::map<std::string, std::string>& variables);
+
+class OrderKeeper {
+ public:
+  struct Handlers {
+    std::function<void(std::string)> hint;
+    std::function<void(const std::function<void()>&)> guarded;  // runs work that may fail the job
+  };
+
+  OrderKeeper(asio::io_context& loop, const AgentOptions& options, Handlers handlers);
+
+  void begin(const Plan& plan);
+  void admit(const Admission& admission);
+  std::string answer(const input_socket::Question& question);  // as for the Listener
+
+  void remove_notes();  // once the job has finished
+
+  std::optional<input::FileChanged> take_change();  // since the last call. From any thread
+
+ private:
+  std::string notebook_name() const;
+  Notebook& notebook_for(const std::string& name);
+  void flush(Notebook& notebook);
+  void close_repeats_soon();
+
+  const AgentOptions& options_;
+  Handlers handlers_;
+  asio::steady_timer timer_;
+  bool is_timer_set_ = false;
+  JobId job_{};
+  std::filesystem::path shadows_;
+  std::optional<std::filesystem::path> home_of_all_;
+  WorkerChanges::Context context_;
+  std::map<std::filesystem::path, Notebook> notebooks_;
+  std::map<std::string, Notebook*> notebook_by_folder_;
+  std::map<Rank, std::uint32_t> numbers_;
+  std::map<std::uint32_t, WorkerChanges> workers_;
+  bool has_hinted_ = false;
+  std::atomic<bool> has_change_ = false;
+  std::atomic<bool> has_change_after_a_loop_ = false;
+};
+
+}  // namespace polder::changes

@@ -1,0 +1,79 @@
+#include "agent/changes/shadows.hpp"
+
+#include <fcntl.h>
+
+#include <csignal>
+
+#include "os/files/file_stamp.hpp"
+
+namespace polder::changes {
+
+namespace fs = std::filesystem;
+
+Shadows::~Shadows() {
+  std::error_code left;
+  fs::remove_all(folder_, left);
+  fs::remove(folder_.parent_path(), left);
+}
+
+const Shadow* Shadows::current(const std::string& name) const {
+  const auto found = shadows_.find(name);
+  return found != shadows_.end() && found->second.is_current ? &found->second : nullptr;
+}
+
+// A folder stays if it holds other shadows.
+void Shadows::clear(const std::string& name) {
+  const fs::path path = path_of(name);
+  fs::create_directories(path.parent_path());
+  std::error_code not_empty;
+  fs::remove(path, not_empty);
+}
+
+// In place, since the worker may have it open.
+bool Shadows::copy(const std::string& name, const std::string& file, bool needs_bytes) {
+  const fs::path path = path_of(name);
+  fs::create_directories(path.parent_path());
+  if (fs::is_symlink(path)) fs::remove(path);
+  const std::optional<FileStamp> stamp = stamp_of(file);
+  if (stamp && stamp->is_folder()) {
+    fs::create_directory(path);
+    return false;
+  }
+  if (stamp && needs_bytes) return fs::copy_file(file, path, fs::copy_options::overwrite_existing);
+  const std::string what = "cannot write " + path.string();
+  const Descriptor empty(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), what));
+  checked(::ftruncate(empty.get(), stamp ? static_cast<off_t>(stamp->size) : 0), what);
+  return false;
+}
+
+bool Shadows::move(const std::string& from, const std::string& name) {
+  clear(name);
+  const Shadow* const source = current(from);
+  if (source == nullptr || !stamp_of_link(path_of(from))) return copy(name, name, false);
+  fs::remove_all(path_of(name));
+  fs::rename(path_of(from), path_of(name));
+  for (auto at = shadows_.lower_bound(from + '/');
+       at != shadows_.end() && at->first.starts_with(from + '/'); ++at) {
+    shadows_[name + at->first.substr(from.size())] = at->second;
+  }
+  return source->is_whole;
+}
+
+void Shadows::retire(const std::string& name) {
+  if (shadows_.contains(name)) shadows_.at(name).is_current = false;
+}
+
+void Shadows::forget(const std::string& name) {
+  std::error_code not_empty;
+  fs::remove(path_of(name), not_empty);
+  shadows_.erase(name);
+}
+
+// The kernel refuses a lease on such a file. The default signal for a lease's end would be fatal.
+bool Shadows::is_being_written(const std::string& name) const {
+  const Descriptor file(::open(path_of(name).c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  return file && ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 &&
+         ::fcntl(file.get(), F_SETLEASE, F_RDLCK) < 0 && errno == EAGAIN;
+}
+
+}  // namespace polder::changes

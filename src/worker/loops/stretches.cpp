@@ -1,0 +1,73 @@
+#include "worker/loops/stretches.hpp"
+
+#include <sys/mman.h>
+
+#include <optional>
+
+#include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_notice.hpp"
+#include "worker/loops/mappings.hpp"
+#include "worker/loops/open_files.hpp"
+
+namespace polder::worker {
+namespace {
+
+using input_socket::Act;
+using write_notice::own_page;
+
+void tell_agent(Act act) {
+  input_socket::Path unused;
+  input_socket::ask(act, AT_FDCWD, "/", unused);
+}
+
+std::optional<std::string> file_of_shadow(const std::string& path) {
+  const std::size_t folder = path.find(input_socket::kShadowsFolder);
+  if (folder == path.npos) return std::nullopt;
+  return path.substr(path.find('/', path.find('/', folder) + 1));
+}
+
+// The agent answers with the file itself, once the replay has to write there.
+void reopen_shadows() {
+  for (const Mapping& mapping : writable_mappings(MAP_SHARED)) {
+    const std::optional<std::string> name = file_of_shadow(mapping.path);
+    if (const Descriptor file(name ? ::open(name->c_str(), O_RDWR | O_CLOEXEC) : -1); file)
+      map_anew(mapping, file, MAP_SHARED);
+  }
+  for (const int descriptor : writable_descriptors()) {
+    std::error_code closed;
+    const auto name = file_of_shadow(std::filesystem::read_symlink(path_of(descriptor), closed));
+    if (!name) continue;
+    if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
+  }
+}
+
+void end_stretch() {
+  write_notice::await_seal();
+  if (std::atomic_ref(own_page->has_changed).load() == 0) return;
+  std::atomic_ref(own_page->has_changed).store(0);
+  tell_agent(Act::kEndStretch);
+}
+
+void begin_stretch() {
+  if (std::atomic_ref(own_page->has_shadows).load() == 0) return;
+  reopen_shadows();
+  tell_agent(Act::kBeginStretch);
+}
+
+}  // namespace
+
+void note_sending(const Position& position) {
+  if (own_page == nullptr) return;
+  end_stretch();
+  own_page->stretch = position.ordinal();
+  begin_stretch();
+}
+
+void note_arrival(const Position& position) {
+  if (own_page == nullptr) return;
+  end_stretch();
+  own_page->show(position);
+  begin_stretch();
+}
+
+}  // namespace polder::worker

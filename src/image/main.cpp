@@ -2,9 +2,12 @@
 // as it starts, and is then loaded again, into an image.
 #include <fmt/core.h>
 
+#include "image/files/command.hpp"
 #include "image/job/host.hpp"
 
 int main(int count, char** words) {
+  if (count == 5 && std::string_view(words[1]) == polder::image::kMinderOption)
+    return polder::image::mind_command(words[2], words[3], words[4]);
   if (count < 3) {
     fmt::print(stderr, "polder-image: run a program that polder-mpicc has built, and not this\n");
     return 2;

@@ -41,5 +41,8 @@ target_link_options(
 set_target_properties(polder-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
                                             SOVERSION 1)
 
+# The library's own copy of libstdc++ defines that name too.
+target_link_options(polder-mpi PRIVATE
+                    -Wl,--defsym=_ZNSt13random_device9_M_getvalEv=next_of_random_device)
 install(TARGETS polder-mpi LIBRARY DESTINATION lib)
 install(DIRECTORY ${includes} DESTINATION include)

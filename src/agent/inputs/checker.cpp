@@ -264,6 +264,7 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kWrite:
       return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
     case Act::kRemove:
+      return find(name) && !find(name)->is_folder() ? write(name) : Answer();
     case Act::kSetAttribute:
     case Act::kEndStretch:
     case Act::kBeginStretch:

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "image/files/command.hpp"
 #include "model/codec.hpp"
 #include "polder/error.hpp"
 
@@ -110,6 +111,10 @@ void Batch::begin(std::span<const Change> changes) {
   for (const auto& [identity, book] : written_) changing_.push_back(book->begin_changes());
 }
 
+void Batch::die_if_replaced() const {
+  for (const auto& [identity, book] : written_) book->die_if_replaced();
+}
+
 void Batch::note_before(const Change& change) {
   const Place& place = place_of(change.path);
   undo_.note_before(change, place);
@@ -117,7 +122,8 @@ void Batch::note_before(const Change& change) {
   if (change.kind == Do::kRename) undo_.note_renaming(place, place_of(change.text));
   if (change.kind != Do::kCommand) return;
   at_work_.clear();  // it may take hours
-  for (const auto& [identity, book] : all_) book->add({.kind = kCommand, .text = change.text});
+  for (const auto& [identity, book] : all_)
+    book->add({.kind = kCommand, .text = change.text, .kept = name_of_ticket(books_.author())});
 }
 
 void Batch::note_gone(std::uint64_t notebook) {
@@ -177,7 +183,7 @@ void Batch::end(const Receipt& receipt) {
     written_.erase(book->identity());
     all_.erase(book->identity());
     note_gone(book->identity());
-    const std::string now = real_path(fmt::format("/proc/self/fd/{}", folder.get()));
+    const std::string now = real_path(path_of(folder));
     for (const auto& [identity, witness] : written_) witness->refer_to(now);
   }
   for (const auto& [identity, book] : written_)

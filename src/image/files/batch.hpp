@@ -21,6 +21,7 @@ class Batch {
   void require_no_later_batch(bool is_replaying) const;
 
   void begin(std::span<const Change> changes);  // those that are going to be made
+  void die_if_replaced() const;  // as after a pause in which a file server has ended its locks
   void note_landing(const Change& append, std::uint64_t offset);
   std::vector<Note> appends_beside(const Change& append) const;  // for find_landing
   void note_changes_made() { changing_.clear(); }

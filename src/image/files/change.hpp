@@ -1,7 +1,7 @@
 // One change that the program in an image makes outside its memory.
 #pragma once
 
-#include "image/files/note.hpp"
+#include "image/files/open_file.hpp"
 
 namespace polder::image {
 
@@ -19,7 +19,7 @@ struct Change {
     kSetMode,     // the same
     kRemove,      // `number` has the flags of unlinkat
     kRename,      // to `text`
-    kLink,        // to the file `text`
+    kLink,        // to the file `text`. `number` has the flags of linkat
     kSymlink,     // to `text`
     kCommand,     // `text`, in the folder `path`. `number` is the notebook that notes it
   };
@@ -28,8 +28,13 @@ struct Change {
   std::string path;
   std::uint64_t number = 0;
   std::string text;
-  POLDER_FIELDS(kind, path, number, text)
+  // Of a change of content. `path` was the file's name when the change was held.
+  FileNode* file = nullptr;  // null in a replay on another disk, which goes by that name
+  mode_t mask = 0;           // the program's, at a creation
+  std::string present_name;  // when the change is made, if that is known
 
+  bool has_descriptor() const { return file != nullptr && file->real; }
+  std::string target() const { return has_descriptor() ? path_of(file->real) : path; }
   bool is_of_content() const { return kind <= Kind::kSync; }
   bool empties() const { return kind == Kind::kResize && number == 0; }
   bool builds_on_content() const {
@@ -49,7 +54,7 @@ struct Stamp {
 
 struct Outcome {
   std::int64_t result = 0;  // of an append, where it landed
-  FileStatus after;         // of the file, if its content changed
+  FileStatus after;         // of the file, if its content changed, with its identity for the inode
   Stamp stamp;
   POLDER_FIELDS(result, after, stamp)
 };

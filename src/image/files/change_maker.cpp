@@ -2,12 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spawn.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 
-#include <array>
-
+#include "image/files/command.hpp"
 #include "image/files/doubt.hpp"
 #include "polder/error.hpp"
 
@@ -21,24 +18,20 @@ std::string folder_of(const Change& change) {
 }
 
 void sync_all(std::span<const Change> changes) {
+  std::set<const FileNode*> files;
   std::set<std::string> paths;
   for (const Change& change : changes) {
-    if (change.is_of_content()) paths.insert(change.path);
+    if (change.has_descriptor()) {
+      files.insert(change.file);
+    } else if (change.is_of_content()) {
+      paths.insert(change.path);
+    }
     if (!change.is_of_content() || change.kind == kCreate) paths.insert(folder_of(change));
     if (change.kind == kRename) paths.insert(image::folder_of(change.text));
   }
+  for (const FileNode* file : files)
+    checked(::fsync(file->real.get()), "cannot write " + file->path);
   for (const std::string& path : paths) sync_path(path);
-}
-
-long run_command(const Change& command) {
-  const std::array<const char*, 6> words{"sh", "-c", R"(cd "$0" && exec sh -c "$1")",
-                                         command.path.c_str(), command.text.c_str()};
-  pid_t child = 0;
-  const int error = ::posix_spawn(&child, "/bin/sh", nullptr, nullptr,
-                                  const_cast<char* const*>(words.data()), environ);
-  int status = -error;
-  if (error == 0) checked(::waitpid(child, &status, 0), "waitpid");
-  return status;
 }
 
 [[noreturn]] void refuse_command(const Change& command, std::string_view why) {
@@ -50,11 +43,35 @@ long run_command(const Change& command) {
 
 }  // namespace
 
+void refuse_other_changes() {
+  throw UsageError("the program is not deterministic: a replay writes its files otherwise");
+}
+
+// By name if that leads to the file, so that the agent hears of the write.
+Descriptor ChangeMaker::open_for(const Change& change) {
+  if (change.has_descriptor()) {
+    Descriptor named =
+        open_to_write(change.present_name.empty() ? change.path : change.present_name);
+    if (is_at(*change.file, path_of(named))) return named;
+    return Descriptor(::fcntl(change.file->real.get(), F_DUPFD_CLOEXEC, 0));
+  }
+  Descriptor file;
+  if (change.kind == kCreate) {
+    const mode_t mask = ::umask(change.mask);
+    file = Descriptor(::open(change.path.c_str(), O_WRONLY | O_CLOEXEC | O_CREAT, change.number));
+    ::umask(mask);
+    if (!file && (errno != EACCES || !stat_unseen(change.path))) return file;
+  }
+  if (!file) file = open_to_write(change.path);
+  if (file && change.file != nullptr && change.file->users > 0)
+    nodes_.attach(*change.file, path_of(file));
+  return file;
+}
+
 long ChangeMaker::change_content(const Change& change) {
   if (change.path != open_path_ || !open_file_) {
     open_path_ = change.path;
-    const int flags = O_WRONLY | O_CLOEXEC | (change.kind == kCreate ? O_CREAT : 0);
-    open_file_ = Descriptor(::open(change.path.c_str(), flags, change.number));
+    open_file_ = open_for(change);
     if (!open_file_) return -errno;
   }
   if (change.kind != kCreate) written_.note_here(change.path);
@@ -84,11 +101,13 @@ long ChangeMaker::make_one(const Change& change) {
     case kRename:
       return or_error(::rename(path, text));
     case kLink:
-      return or_error(::link(text, path));
+      return or_error(::linkat(AT_FDCWD, text, AT_FDCWD, path, change.number));
     case kSymlink:
       return or_error(::symlink(text, path));
     case kCommand:
-      return run_command(change);
+      if (!books_.are_kept()) return run_command(change);
+      if (const std::optional<long> status = run_command(change, ticket())) return *status;
+      refuse_command(change, "may have been cut short by a fault");
     default:
       // The program has been told that this succeeded.
       const long result = change_content(change);
@@ -102,7 +121,10 @@ long ChangeMaker::make_in_doubt(const Change& change, std::uint64_t start, const
   if (change.kind == kAppend) {
     const auto landing = find_landing(change, start, [&] { return batch.appends_beside(change); });
     if (landing) {
-      make_one({kWrite, change.path, *landing, change.text});
+      Change write = change;
+      write.kind = kWrite;
+      write.number = *landing;
+      make_one(write);
       return static_cast<long>(*landing);
     }
   }
@@ -129,7 +151,9 @@ bool ChangeMaker::bring_for(const Change& change) {
   }
   if (change.kind == kRemove) return written_.bring(change.path);
   if (change.kind == kRename) written_.bring_to_rename(change.path, change.text);
-  if (!change.builds_on_content() || (!lost_.contains(change.path) && written_.bring(change.path)))
+  if (!change.builds_on_content()) return true;
+  if (!lost_.contains(change.path) &&
+      (change.has_descriptor() ? nodes_.bring(*change.file) : written_.bring(change.path)))
     return true;
   lost_.insert(change.path);
   return false;
@@ -142,7 +166,27 @@ void ChangeMaker::end(Batch& batch, std::span<const Change> made, const Receipt&
   batch.end(receipt);
 }
 
-Receipt ChangeMaker::make(std::span<const Change> changes, bool is_replaying) {
+void ChangeMaker::find_names(std::span<Change> changes) {
+  std::map<const FileNode*, std::string> names;
+  for (Change& change : changes) {
+    FileNode* const file = change.file;
+    if (file == nullptr) continue;
+    const auto [name, is_first] = names.try_emplace(file);
+    const auto needs_descriptor = [&] {
+      return file->real || file->users > 0 || !is_at(*file, file->path);
+    };
+    if (is_first && needs_descriptor() && nodes_.find_again(*file))
+      name->second = nodes_.present_name(*file);
+    change.present_name = name->second;
+  }
+}
+
+std::string ChangeMaker::ticket() {
+  return books_.open(books_.real_path_of({kCommand})).book->file(name_of_ticket(books_.author()));
+}
+
+Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
+  find_names(changes);
   Batch batch(books_, undo_, changes);
   batch.require_no_later_batch(is_replaying);
   Receipt receipt(changes.size());
@@ -155,9 +199,11 @@ Receipt ChangeMaker::make(std::span<const Change> changes, bool is_replaying) {
     if (const Receipt* const earlier = batch.earlier_receipt(change)) {
       outcome = earlier->at(number);
     } else if (change.kind == kCommand && is_replaying &&
-               (batch.was_begun(change) || change.number != outcome.stamp.notebook)) {
+               ((batch.was_begun(change) && !stat_unseen(ticket())) ||
+                change.number != outcome.stamp.notebook)) {
       refuse_command(change, "may have been cut short by a fault");
     } else if (bring_for(change)) {
+      if (change.kind == kCommand && books_.are_kept()) create_unseen(ticket());
       due.push_back(change);
       outcomes.push_back(&outcome);
     } else if (change.kind != kRemove) {
@@ -169,12 +215,18 @@ Receipt ChangeMaker::make(std::span<const Change> changes, bool is_replaying) {
   for (std::size_t number = 0; number < due.size(); ++number) {
     const Change& change = due[number];
     Outcome& outcome = *outcomes[number];
+    batch.die_if_replaced();
+    if (change.kind == kRemove) nodes_.pin_if_open(change.path);
+    if (change.kind == kRename) nodes_.pin_if_open(change.text);
     if (change.kind == kResize) starts.erase(change.path);
     const bool appends = change.kind == kAppend;
     const auto start = appends ? starts.try_emplace(change.path, change.number).first->second : 0;
     outcome.result =
         batch.was_begun(change) ? make_in_doubt(change, start, batch) : make_one(change);
-    if (change.is_of_content()) outcome.after = status_of(change.path);
+    if (change.is_of_content()) {
+      outcome.after = status_unseen(path_of(open_file_));
+      outcome.after.inode = identity_of(path_of(open_file_));
+    }
     if (appends) batch.note_landing(change, outcome.result);
   }
   end(batch, due, receipt);
@@ -199,8 +251,7 @@ void ChangeMaker::make_again(std::span<const Change> changes, const Receipt& rec
 }
 
 void ChangeMaker::replay(std::span<const Change> changes, const Receipt& receipt) {
-  if (receipt.size() != changes.size())
-    throw UsageError("the program is not deterministic: a replay writes its files otherwise");
+  if (receipt.size() != changes.size()) refuse_other_changes();
   std::vector<Change> missing;
   std::map<std::string, bool> is_here;  // by path
   for (std::size_t number = 0; number < changes.size(); ++number) {
@@ -212,6 +263,7 @@ void ChangeMaker::replay(std::span<const Change> changes, const Receipt& receipt
     if (known->second) continue;
     if (change.kind == kCommand) refuse_command(change, "has run on a disk that this host lacks");
     Change& again = missing.emplace_back(change);
+    again.file = nullptr;
     if (change.kind != kAppend) continue;
     // The file has lines from others, which this rank cannot bring.
     if (is_first && !written_.has(change.path) && status_of(change.path).size < change.number)

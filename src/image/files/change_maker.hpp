@@ -13,17 +13,19 @@
 #pragma once
 
 #include "image/files/batch.hpp"
-#include "image/files/written_files.hpp"
+#include "image/files/file_nodes.hpp"
 
 namespace polder::image {
 
+[[noreturn]] void refuse_other_changes();  // than the first execution made
+
 class ChangeMaker {
  public:
-  ChangeMaker(WrittenFiles& written, Notebooks& books, UndoLog& undo)
-      : written_(written), books_(books), undo_(undo) {}
+  ChangeMaker(WrittenFiles& written, FileNodes& nodes, Notebooks& books, UndoLog& undo)
+      : written_(written), nodes_(nodes), books_(books), undo_(undo) {}
 
   // These throw if a file cannot be written.
-  Receipt make(std::span<const Change> changes, bool is_replaying);
+  Receipt make(std::span<Change> changes, bool is_replaying);
   void replay(std::span<const Change> changes, const Receipt& receipt);
   void require_none_lost();
 
@@ -34,16 +36,20 @@ class ChangeMaker {
   long make_one(const Change& change);
   long make_in_doubt(const Change& change, std::uint64_t start, const Batch& batch);
   void make_again(std::span<const Change> changes, const Receipt& receipt);
+  void find_names(std::span<Change> changes);
+  std::string ticket();
+  Descriptor open_for(const Change& change);
   long change_content(const Change& change);
   void end(Batch& batch, std::span<const Change> made, const Receipt& receipt);
   void note(const Change& change, const Outcome& outcome);
 
   WrittenFiles& written_;
+  FileNodes& nodes_;
   Notebooks& books_;
   UndoLog& undo_;
   // Changes of these could not be replayed. That is harmless if they have been renamed or removed.
   std::set<std::string> lost_;
-  std::string open_path_;
+  std::string open_path_;  // which is that of one file throughout a batch
   Descriptor open_file_;
 };
 

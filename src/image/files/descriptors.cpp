@@ -5,8 +5,6 @@
 #include <filesystem>
 #include <ranges>
 
-#include "image/files/reading.hpp"
-
 namespace polder::image {
 namespace {
 
@@ -16,32 +14,84 @@ using enum Change::Kind;
 const std::map<std::string, int> kNamesOfDescriptors{
     {"/dev/stdin", STDIN_FILENO}, {"/dev/stdout", STDOUT_FILENO}, {"/dev/stderr", STDERR_FILENO}};
 
+constexpr auto kNamelessIn04 = OpenFile::Kind{1};
+
+struct OpenFileOf04 {
+  OpenFile::Kind kind{};
+  std::string path;
+  int flags = 0;
+  std::uint64_t position = 0;
+  std::uint64_t size_at_opening = 0;
+  ImageBuffer content;
+  std::optional<Beginning> beginning;
+  POLDER_FIELDS(kind, path, flags, position, size_at_opening, content, beginning)
+};
+
 bool is_plain_device(const std::string& path) {
   return path == "/dev/urandom" || path == "/dev/random" || path == "/dev/zero";
 }
 
+mode_t mode_in_image(const OpenFile& file) {
+  return (file.is_stream() ? S_IFIFO : file.kind == kNull ? S_IFCHR : S_IFREG) | S_IRUSR | S_IWUSR;
+}
+
 }  // namespace
 
-Descriptors::Descriptors(FileSystem& disk, StandardStreams& streams, ObservedLog& log,
-                         AddressSpace& memory)
-    : disk_(disk), streams_(streams), log_(log), memory_(memory) {
-  add({kInput, "/dev/stdin", O_RDONLY});
-  add({kOutput, "/dev/stdout", O_WRONLY});
-  add({kError, "/dev/stderr", O_WRONLY});
+Descriptors::Descriptors(FileSystem& disk, MappedFiles& mapped, StandardStreams& streams,
+                         ObservedLog& log, AddressSpace& memory)
+    : disk_(disk), mapped_(mapped), streams_(streams), log_(log), memory_(memory) {
+  add_special(kInput, "/dev/stdin", O_RDONLY);
+  add_special(kOutput, "/dev/stdout", O_WRONLY);
+  add_special(kError, "/dev/stderr", O_WRONLY);
+}
+
+// It had no nodes, and knew an open file by its path.
+void Descriptors::read_save_of_0_4(Decoder& in) {
+  std::map<int, OpenFileOf04> saved;
+  in(saved, numbers_, folder_);
+  files_.clear();
+  FileNodes& nodes = disk_.nodes();
+  nodes.all().clear();
+  for (const auto& [number, old] : saved) {
+    const bool is_named = old.kind == kFile;
+    const FileNode* const same = is_named ? nodes.named(old.path) : nullptr;
+    FileNode& node = nodes.use(
+        same != nullptr ? same->number : nodes.unused_number(number_of_path(old.path)), old.path);
+    const OpenFile& file =
+        files_[number] = {old.kind == kNamelessIn04 ? kFile : old.kind, node.number, old.flags,
+                          old.position, is_named ? old.content : ImageBuffer()};
+    node.is_read |= file.reads();
+    node.is_written |= file.writes();
+    node.is_in_image = !is_named;
+    node.mode = mode_in_image(file);
+    node.size_at_opening = std::max(node.size_at_opening, old.size_at_opening);
+    if (!is_named) node.content = old.content;
+    if (old.beginning) node.beginning = old.beginning;
+  }
 }
 
 OpenFile& Descriptors::operator[](int descriptor) {
   const auto number = numbers_.find(descriptor);
   if (number == numbers_.end()) throw CallFails{EBADF};
-  return files_.at(number->second);
+  OpenFile& file = files_.at(number->second);
+  log_.take_turn(file.node);
+  return file;
+}
+
+std::string Descriptors::present_path(int descriptor) {
+  FileNode& node = node_of((*this)[descriptor]);
+  if (!disk_.has_result() && !disk_.follow(node))
+    throw CallFails{node.is_in_image ? ENOTDIR : ENOENT};
+  return node.path;
 }
 
 std::string Descriptors::resolve(int folder, const char* path) {
   namespace fs = std::filesystem;
   if (*path == '\0') throw CallFails{ENOENT};
+  log_.take_turn(short_digest(path));
   fs::path plain;
   for (const fs::path& part :
-       fs::path(folder == AT_FDCWD ? folder_ : (*this)[folder].path) / path) {
+       fs::path(folder == AT_FDCWD || *path == '/' ? folder_ : present_path(folder)) / path) {
     const bool goes_back = part == ".." && plain.has_filename() && plain.filename() != "..";
     if (goes_back && S_ISDIR(disk_.status(plain, false).mode)) {
       plain = plain.parent_path();
@@ -49,7 +99,10 @@ std::string Descriptors::resolve(int folder, const char* path) {
       plain /= part;
     }
   }
-  return plain.empty() ? "." : plain.string();
+  if (plain.empty()) return ".";
+  if (must_be_folder(path) && !disk_.has_result() && S_ISREG(disk_.type_of_entry(plain, true)))
+    throw CallFails{ENOTDIR};
+  return plain;
 }
 
 long Descriptors::change_folder(const std::string& path) {
@@ -67,52 +120,69 @@ long Descriptors::add(OpenFile file) {
   return descriptor;
 }
 
-long Descriptors::open(const std::string& path, int flags, mode_t mode) {
-  if (const auto known = kNamesOfDescriptors.find(path); known != kNamesOfDescriptors.end())
-    return duplicate(known->second, 0);
-  if (path == "/dev/null") return add({kNull, path, flags});
-  if ((flags & O_TMPFILE) == O_TMPFILE) return -EOPNOTSUPP;  // callers then make and remove a name
-  OpenFile file{kNamed, path, flags};
-  const long result = open_named(file, mode);
-  return result < 0 ? result : add(std::move(file));
+long Descriptors::add_special(OpenFile::Kind kind, const std::string& path, int flags) {
+  FileNode& node = disk_.nodes().use(number_of_path(path), path);
+  const OpenFile file{kind, node.number, flags};
+  node.is_in_image = true;
+  node.mode = mode_in_image(file);
+  return add(file);
 }
 
-long Descriptors::open_named(OpenFile& file, mode_t mode) {
-  const std::string& path = file.path;
+long Descriptors::foresee_failure(const std::string& path, const FileStatus& status,
+                                  const OpenFile& file) {
   const bool creates = (file.flags & O_CREAT) != 0;
-  const bool must_be_new = creates && (file.flags & O_EXCL) != 0;
-  if (const long made = must_be_new ? disk_.await({kCreateNew, path, mode}) : 0; made < 0)
-    return made;
-  const FileStatus status = disk_.status(path);
-  const bool is_new = creates && status.error == ENOENT;
+  const bool writes = file.writes() || (file.flags & O_TRUNC) != 0;
   const bool is_folder = S_ISDIR(status.mode);
-  if (!status.exists() && !is_new) return -status.error;
-  if (is_folder && file.writes()) return -EISDIR;
+  if ((file.flags & O_NOFOLLOW) != 0 && S_ISLNK(disk_.type_of_entry(path)))
+    return (file.flags & O_DIRECTORY) != 0 ? -ENOTDIR : -ELOOP;
+  if (!status.exists())
+    return creates && status.error == ENOENT ? disk_.may_create(path) : -status.error;
+  if (is_folder && (writes || creates)) return -EISDIR;
   if (!is_folder && (file.flags & O_DIRECTORY) != 0) return -ENOTDIR;
-  if (!is_new && !is_folder && !S_ISREG(status.mode) && (file.writes() || !is_plain_device(path))) {
+  if (!is_folder && !S_ISREG(status.mode) && (file.writes() || !is_plain_device(path))) {
     throw UsageError("the program opens " + path +
                      ", and a replay cannot repeat what passes through a pipe or a device. Use a "
                      "plain file");
   }
-  const long allowed =
-      is_new ? disk_.access(folder_of(path), W_OK)
-             : disk_.access(path, (file.reads() ? R_OK : 0) | (file.writes() ? W_OK : 0));
-  if (allowed < 0) return allowed;
-  if (is_new || must_be_new || (file.writes() && (file.flags & O_TRUNC) != 0)) {
-    disk_.hold({kCreate, path, mode});
-    if (must_be_new || (file.flags & O_TRUNC) != 0) disk_.hold({kResize, path, 0});
-  } else {
-    file.size_at_opening = is_folder ? 0 : status.size;
+  const long allowed = disk_.access(path, (file.reads() ? R_OK : 0) | (writes ? W_OK : 0));
+  return creates && (file.flags & O_EXCL) != 0 ? 0 : allowed;  // its mode binds only later openings
+}
+
+long Descriptors::open(const std::string& path, int flags, mode_t mode) {
+  if (const auto known = kNamesOfDescriptors.find(path); known != kNamesOfDescriptors.end())
+    return duplicate(known->second, 0);
+  if (path == "/dev/null") return add_special(kNull, path, flags);
+  if ((flags & O_TMPFILE) == O_TMPFILE) return -EOPNOTSUPP;  // callers then make and remove a name
+  const bool must_be_new = (flags & O_CREAT) != 0 && (flags & O_EXCL) != 0;
+  if (const long made = must_be_new ? disk_.await({kCreateNew, path, mode}) : 0; made < 0)
+    return made;
+  OpenFile file{.flags = flags};
+  const FileStatus status = disk_.status(path);
+  if (const long failure = foresee_failure(path, status, file); failure < 0) return failure;
+  const bool empties = must_be_new || ((flags & O_TRUNC) != 0 && !S_ISCHR(status.mode));
+  FileNode& node = disk_.open(path, status, file.reads(), file.writes() || empties);
+  try {
+    if (empties || !status.exists()) disk_.change(node, kCreate, mode);
+    if (empties) disk_.change(node, kResize, 0);
+  } catch (...) {  // the call will be made again
+    disk_.nodes().release(node);
+    throw;
   }
-  return 0;
+  if (empties) {
+    node.size_at_opening = 0;
+    mapped_.note_change(node, 0, status.size);
+  }
+  file.node = node.number;
+  return add(file);
 }
 
 long Descriptors::close(int descriptor) {
   OpenFile& file = (*this)[descriptor];
   const int number = numbers_.extract(descriptor).mapped();
   if (std::ranges::count(std::views::values(numbers_), number) > 0) return 0;
-  if (file.kind == kNamed && file.writes()) disk_.note_closed(file.path);
-  file.content.resize(memory_, 0);
+  if (file.writes()) disk_.note_closed(node_of(file));
+  disk_.nodes().release(node_of(file));
+  file.entries.resize(memory_, 0);
   files_.erase(number);
   return 0;
 }
@@ -133,15 +203,14 @@ long Descriptors::duplicate_onto(int descriptor, int target) {
 long Descriptors::read(int descriptor, std::span<char> room, std::optional<std::uint64_t> offset) {
   OpenFile& file = (*this)[descriptor];
   if (!file.reads()) return -EBADF;
+  FileNode& node = node_of(file);
   if (file.kind == kInput) {
-    file.content.write(memory_, 0, streams_.read_input());
-    file.kind = kNameless;
+    node.content.write(memory_, 0, streams_.read_input());
+    file.kind = kFile;
+    node.mode = mode_in_image(file);
   }
-  const std::uint64_t start = offset.value_or(file.position);
-  const std::string_view content = file.content.bytes();
-  const long size = file.kind == kNamed
-                        ? read_named(disk_, log_, file, start, room)
-                        : content.copy(room.data(), room.size(), std::min(start, content.size()));
+  disk_.require_quick_reads(node);
+  const long size = disk_.read(node, offset.value_or(file.position), room);
   if (!offset && size > 0) file.position += size;
   return size;
 }
@@ -156,9 +225,10 @@ long Descriptors::write(int descriptor, std::string_view bytes,
   if (file.kind == kOutput && streams_.has_much_output()) throw NeedsBoundary{};
   if (file.kind == kOutput) streams_.write_output(bytes);
   if (file.kind == kError) streams_.write_error(bytes);
-  if (file.kind == kNameless) file.content.write(memory_, start, bytes);
-  if (file.kind == kNamed)
-    disk_.hold({appends ? kAppend : kWrite, file.path, start, std::string(bytes)});
+  if (file.kind == kFile) {
+    disk_.change(node_of(file), appends ? kAppend : kWrite, start, bytes);
+    mapped_.note_change(node_of(file), start, bytes.size());
+  }
   if (!offset) file.position = start + bytes.size();
   return std::ssize(bytes);
 }
@@ -166,11 +236,11 @@ long Descriptors::write(int descriptor, std::string_view bytes,
 long Descriptors::read_folder(int descriptor, std::span<char> room) {
   OpenFile& folder = (*this)[descriptor];
   if (folder.position == 0) {
-    const std::string listing = list_folder(disk_, folder.path);
-    folder.content.resize(memory_, 0);
-    folder.content.write(memory_, 0, listing);
+    const std::string listing = disk_.list_folder(present_path(descriptor));
+    folder.entries.resize(memory_, 0);
+    folder.entries.write(memory_, 0, listing);
   }
-  const std::string_view rest = folder.content.bytes().substr(folder.position);
+  const std::string_view rest = folder.entries.bytes().substr(folder.position);
   std::size_t size = 0;
   while (size < rest.size()) {
     const std::size_t next = size + reinterpret_cast<const dirent*>(&rest[size])->d_reclen;
@@ -193,59 +263,27 @@ long Descriptors::seek(int descriptor, std::int64_t offset, int whence) {
 
 long Descriptors::resize(int descriptor, std::uint64_t size) {
   OpenFile& file = (*this)[descriptor];
-  if (!file.writes() || file.is_stream()) return -EINVAL;
-  if (file.kind == kNameless) file.content.resize(memory_, size);
-  if (file.kind == kNamed) disk_.hold({kResize, file.path, size});
+  if (file.kind == kNull && file.writes()) return 0;
+  if (!file.writes() || file.kind != kFile || static_cast<off_t>(size) < 0) return -EINVAL;
+  disk_.change(node_of(file), kResize, size);
+  mapped_.note_change(node_of(file), size, gate::kImageEnd);
   return 0;
 }
 
 long Descriptors::sync(int descriptor) {
   const OpenFile& file = (*this)[descriptor];
-  if (file.kind == kNamed && file.writes()) disk_.hold({kSync, file.path});
+  if (file.writes()) disk_.change(node_of(file), kSync, 0);
   return 0;
 }
 
 FileStatus Descriptors::status(int descriptor) {
-  const OpenFile& file = (*this)[descriptor];
-  if (file.kind == kNamed) return disk_.status(file.path);
-  const mode_t type = file.is_stream() ? S_IFIFO : file.kind == kNull ? S_IFCHR : S_IFREG;
-  return {.mode = type | S_IRUSR | S_IWUSR, .size = file.content.bytes().size()};
-}
-
-// A file that is open outlives its name, and from then on it lives in the image.
-void Descriptors::take_name(const std::string& path) {
-  for (OpenFile& file : std::views::values(files_)) {
-    if (file.kind != kNamed || file.path != path) continue;
-    const FileStatus status = disk_.status(path);
-    if (!S_ISREG(status.mode)) continue;
-    std::string content(file.reads() ? status.size : 0, '\0');
-    if (!content.empty()) read_named(disk_, log_, file, 0, content);
-    file.content.write(memory_, 0, content);
-    file.kind = kNameless;
-  }
-}
-
-long Descriptors::remove(const std::string& path, int flags) {
-  take_name(path);
-  return disk_.await({kRemove, path, static_cast<std::uint64_t>(flags)});
+  return disk_.status(node_of((*this)[descriptor]));
 }
 
 long Descriptors::rename(const std::string& from, const std::string& to) {
-  if (from != to) take_name(to);
   const long result = disk_.await({kRename, from, 0, to});
-  if (result < 0) return result;
-  for (OpenFile& file : std::views::values(files_)) file.path = renamed(file.path, from, to);
-  return 0;
-}
-
-void Descriptors::prepare_save() {
-  for (OpenFile& file : std::views::values(files_)) {
-    if (disk_.has_written(file.path)) {
-      file.beginning.reset();
-    } else if (file.kind == kNamed && file.reads() && file.size_at_opening > 0) {
-      note_beginning(file);
-    }
-  }
+  if (result == 0) folder_ = renamed(folder_, from, to);
+  return result;
 }
 
 }  // namespace polder::image

@@ -1,8 +1,7 @@
 // The open files of the program in an image. Its descriptors are not the host's.
 #pragma once
 
-#include "image/files/file_system.hpp"
-#include "image/files/open_file.hpp"
+#include "image/files/mapped_files.hpp"
 #include "image/files/standard_streams.hpp"
 
 namespace polder::image {
@@ -12,12 +11,19 @@ struct CallFails {
   int error = 0;
 };
 
+inline bool must_be_folder(std::string_view path) {
+  return path.ends_with('/') || path.ends_with("/.");
+}
+
 // Calls that return `long` answer as Linux does.
 class Descriptors {
  public:
-  Descriptors(FileSystem& disk, StandardStreams& streams, ObservedLog& log, AddressSpace& memory);
+  Descriptors(FileSystem& disk, MappedFiles& mapped, StandardStreams& streams, ObservedLog& log,
+              AddressSpace& memory);
 
   OpenFile& operator[](int descriptor);
+  FileNode& node_of(const OpenFile& file) { return disk_.nodes().all().at(file.node); }
+  std::string present_path(int descriptor);
 
   // The one spelling of a path that starts at `folder`, which may be AT_FDCWD.
   std::string resolve(int folder, const char* path);
@@ -37,19 +43,18 @@ class Descriptors {
   long sync(int descriptor);
   FileStatus status(int descriptor);
 
-  long remove(const std::string& path, int flags);
   long rename(const std::string& from, const std::string& to);
 
-  void prepare_save();
-
   POLDER_FIELDS(files_, numbers_, folder_)
+  void read_save_of_0_4(Decoder& in);
 
  private:
   long add(OpenFile file);
-  long open_named(OpenFile& file, mode_t mode);
-  void take_name(const std::string& path);
+  long add_special(OpenFile::Kind kind, const std::string& path, int flags);
+  long foresee_failure(const std::string& path, const FileStatus& status, const OpenFile& file);
 
   FileSystem& disk_;
+  MappedFiles& mapped_;
   StandardStreams& streams_;
   ObservedLog& log_;
   AddressSpace& memory_;

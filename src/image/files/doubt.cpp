@@ -25,8 +25,9 @@ std::size_t longest_append_at(std::string_view bytes, const std::vector<Note>& a
 
 std::optional<std::uint64_t> find_landing(const Change& append, std::uint64_t start,
                                           const std::function<std::vector<Note>()>& appends) {
-  const std::uint64_t size = std::max(fresh_status_of(append.path).size, start);
-  const std::string bytes = read_at(open_unseen(append.path), start, size - start);
+  const std::uint64_t size = std::max(fresh_status_of(append.target()).size, start);
+  const std::string bytes =
+      read_at(open_despite_mode(append.target(), O_RDONLY), start, size - start);
   const std::string_view tail = bytes;
   if (tail.empty()) return std::nullopt;
 

@@ -6,7 +6,6 @@
 
 #include <filesystem>
 
-#include "image/files/reading.hpp"
 #include "image/job/clocks.hpp"
 
 namespace polder::image {
@@ -74,7 +73,7 @@ std::string gathered(std::span<const iovec> parts) {
 }
 
 long describe_file_system(FileSystem& disk, const std::string& path, char* out) {
-  const auto [result, bytes] = disk.look_at(path, [&] {
+  const auto [result, bytes] = disk.look_at(path, SYS_statfs, [&] {
     struct statfs found {};
     const long result = or_error(::statfs(path.c_str(), &found));
     return std::pair(result, std::string(chars_in(core::bytes_of(found))));
@@ -118,11 +117,11 @@ std::optional<long> FileCalls::serve_by_descriptor(const SystemCall& call) {
     case SYS_fstat:
       return status(descriptor, "", *call.pointer<struct stat>(1), AT_EMPTY_PATH);
     case SYS_fstatfs:
-      return describe_file_system(disk_, files_[descriptor].path, call.pointer(1));
+      return describe_file_system(disk_, files_.node_of(files_[descriptor]).path, call.pointer(1));
     case SYS_fchmod:
-      return disk_.await({kSetMode, files_[descriptor].path, static_cast<mode_t>(call[1])});
+      return disk_.set_mode(files_.node_of(files_[descriptor]), call[1]);
     case SYS_fchdir:
-      return files_.change_folder(files_[descriptor].path);
+      return files_.change_folder(files_.present_path(descriptor));
     case SYS_fcntl:
       return control(descriptor, call.integer(1), call.integer(2));
     case SYS_ioctl:
@@ -147,6 +146,7 @@ std::optional<long> FileCalls::serve_by_path(const SystemCall& call) {
   const auto mode = static_cast<mode_t>(call[2]);
   switch (call.number) {
     case SYS_openat:
+      if ((call[2] & O_CREAT) != 0 && must_be_folder(call.pointer(1))) return -EISDIR;
       return files_.open(path(0), call.integer(2), call[3]);
     case SYS_newfstatat:
       return status(call.integer(0), call.pointer(1), *call.pointer<struct stat>(2), call[3]);
@@ -160,17 +160,15 @@ std::optional<long> FileCalls::serve_by_path(const SystemCall& call) {
     case SYS_fchmodat:
       return disk_.await({kSetMode, path(0), mode});
     case SYS_unlinkat:
-      return files_.remove(path(0), call.integer(2));
+      return disk_.await({kRemove, path(0), static_cast<std::uint64_t>(call.integer(2))});
     case SYS_renameat:
       return files_.rename(path(0), path(2));
     case SYS_linkat:
-      return disk_.await({kLink, path(2), 0, path(0)});
+      return disk_.await({kLink, path(2), static_cast<std::uint64_t>(call.integer(4)), path(0)});
     case SYS_symlinkat:
       return disk_.await({kSymlink, path(1), 0, call.pointer(0)});
     case SYS_truncate:
-      if (const long allowed = disk_.access(only_path(), W_OK); allowed < 0) return allowed;
-      disk_.hold({kResize, only_path(), static_cast<std::uint64_t>(call[1])});
-      return 0;
+      return truncate(only_path(), call[1]);
     case SYS_statfs:
       return describe_file_system(disk_, only_path(), call.pointer(1));
     case SYS_chdir:
@@ -180,6 +178,19 @@ std::optional<long> FileCalls::serve_by_path(const SystemCall& call) {
     default:
       return std::nullopt;
   }
+}
+
+long FileCalls::truncate(const std::string& path, std::int64_t size) {
+  if (size < 0) return -EINVAL;
+  const long descriptor = files_.open(path, O_WRONLY, 0);
+  if (descriptor < 0) return descriptor;
+  try {
+    files_.resize(descriptor, size);
+  } catch (const NeedsBoundary&) {
+    files_.close(descriptor);
+    throw;
+  }
+  return files_.close(descriptor);
 }
 
 long FileCalls::control(int descriptor, int command, int argument) {
@@ -203,11 +214,11 @@ long FileCalls::control(int descriptor, int command, int argument) {
 
 long FileCalls::status(int folder, const char* path, struct stat& out, int flags) {
   const bool is_open = (flags & AT_EMPTY_PATH) != 0 && *path == '\0';
-  const std::string whole = is_open ? files_[folder].path : files_.resolve(folder, path);
   const FileStatus found =
-      is_open ? files_.status(folder) : disk_.status(whole, (flags & AT_SYMLINK_NOFOLLOW) == 0);
+      is_open ? files_.status(folder)
+              : disk_.status(files_.resolve(folder, path), (flags & AT_SYMLINK_NOFOLLOW) == 0);
   if (!found.exists()) return -found.error;
-  out = {.st_dev = 1, .st_ino = number_of_path(whole), .st_nlink = 1, .st_mode = found.mode};
+  out = {.st_dev = 1, .st_ino = found.inode, .st_nlink = 1, .st_mode = found.mode};
   out.st_uid = ::getuid();
   out.st_gid = ::getgid();
   out.st_size = found.size;
@@ -219,7 +230,7 @@ long FileCalls::status(int folder, const char* path, struct stat& out, int flags
 
 long FileCalls::read_link(const std::string& path, std::span<char> room) {
   if (path == "/proc/self/exe") return program_.copy(room.data(), room.size());
-  const auto [size, target] = disk_.look_at(path, [&] {
+  const auto [size, target] = disk_.look_at(path, SYS_readlink, [&] {
     const long size = or_error(::readlink(path.c_str(), room.data(), room.size()));
     return std::pair(size, std::string(room.data(), std::max(size, 0L)));
   });
@@ -229,8 +240,8 @@ long FileCalls::read_link(const std::string& path, std::span<char> room) {
 
 long FileCalls::current_folder(std::span<char> room) {
   const std::string folder = files_.resolve(AT_FDCWD, ".");
-  const std::string path =
-      disk_.look_at(folder, [&] { return std::filesystem::canonical(folder).string() + '\0'; });
+  const std::string path = disk_.look_at(
+      folder, SYS_getcwd, [&] { return std::filesystem::canonical(folder).string() + '\0'; });
   return path.size() > room.size() ? -ERANGE : path.copy(room.data(), room.size());
 }
 

@@ -17,6 +17,7 @@ class FileCalls {
  private:
   std::optional<long> serve_by_descriptor(const SystemCall& call);
   std::optional<long> serve_by_path(const SystemCall& call);
+  long truncate(const std::string& path, std::int64_t size);
   long control(int descriptor, int command, int argument);
   long status(int folder, const char* path, struct stat& out, int flags);
   long read_link(const std::string& path, std::span<char> room);

@@ -1,70 +1,210 @@
 #include "image/files/file_system.hpp"
 
+#include <dirent.h>
+#include <fmt/core.h>
+#include <sys/syscall.h>
+
+#include <ranges>
+
+#include "image/files/command.hpp"
+
 namespace polder::image {
 namespace {
 
 using enum Change::Kind;
 
 constexpr auto kStatus = ObservedLog::Topic::kFileStatus;
-constexpr std::size_t kMostHeldBytes = std::size_t{64} << 20;
-constexpr std::size_t kMostChangesToSearch = 4096;
+constexpr auto kFacts = ObservedLog::Topic::kFileFacts;
+enum class Fact : std::uint8_t { kType, kIdentity, kName, kIsAlone, kTime };
 
-bool continues(const Change& last, const Change& next) {
-  if (last.kind != next.kind || last.path != next.path) return false;
-  return (next.kind == kWrite || next.kind == kAppend) &&
-         next.number == last.number + last.text.size();
+constexpr std::size_t kMostHeldBytes = std::size_t{64} << 20;
+constexpr std::size_t kBytesOfChange = 80;  // as counted, which decides where boundaries fall
+constexpr std::size_t kMostChangesToSearch = 4096;
+// A larger file that is removed while it is open stays on its disk.
+constexpr std::size_t kMostBytesToTakeIn = std::size_t{16} << 20;
+
+void add_or_join(std::vector<Change>& changes, Change next) {
+  Change* const last = changes.empty() ? nullptr : &changes.back();
+  if (last != nullptr && last->kind == next.kind && last->file == next.file &&
+      (next.kind == kWrite || next.kind == kAppend) &&
+      next.number == last->number + last->text.size()) {
+    last->text += next.text;
+  } else {
+    changes.push_back(std::move(next));
+  }
 }
 
-// Equal for all paths of one file, and seldom for others.
-std::uint64_t key_of(const std::string& path, const FileStatus& status) {
-  return status.exists() ? status.inode : short_digest(path.substr(path.rfind('/') + 1));
+mode_t file_mask() {
+  const mode_t mask = ::umask(S_IRWXG | S_IRWXO);
+  ::umask(mask);
+  return mask;
 }
 
 }  // namespace
 
 // A file that another disk has is still there for a program that only wants to replace it.
 FileStatus FileSystem::status(const std::string& path, bool follows_links) {
-  if (const auto held = held_status_.find(path); held != held_status_.end()) return held->second;
-  const FileStatus found = log_.get(kStatus, [&] {
-    return written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
+  if (const auto file = held_files_.find(path);
+      file != held_files_.end() && (follows_links || !S_ISLNK(type_of_entry(path)))) {
+    return status(*file->second);
+  }
+  FileStatus found = log_.get({kStatus, path, follows_links}, [&] {
+    if (log_.has_started()) nodes_.bring_all();
+    FileStatus now =
+        written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
+    now.inode = nodes_.number_at(path, follows_links);
+    return now;
   });
+  if (!log_.has_started() || log_.is_of_0_4()) {
+    const FileNode* const open = nodes_.named(path);
+    found.inode = open != nullptr ? open->number : nodes_.unused_number(number_of_path(path));
+  }
   // Changes that are held under another name of this file must reach the disk first.
-  if (held_keys_.contains(key_of(path, found))) throw NeedsBoundary{};
+  if (held_numbers_.contains(found.inode)) throw NeedsBoundary{};
+  if (found.error == ENOENT && held_files_.contains(folder_of(path))) found.error = ENOTDIR;
   return found;
 }
 
+mode_t FileSystem::type_of_entry(const std::string& path, bool follows_links) {
+  const mode_t mode = log_.get({kFacts, Fact::kType, path, follows_links},
+                               [&] { return status_of(path, follows_links).mode; });
+  return mode == 0 && held_files_.contains(path) ? S_IFREG : mode & S_IFMT;
+}
+
 long FileSystem::access(const std::string& path, int mode) {
-  if (held_status_.contains(path) && (mode & X_OK) == 0) return 0;
-  if (holds_changes()) status(path);
-  return log_.get(
-      kStatus, [&] { return written_.bring(path) ? or_error(::access(path.c_str(), mode)) : 0; });
+  if (const auto file = held_files_.find(path); file != held_files_.end()) {
+    const mode_t of_owner = mode * S_IXUSR;
+    if ((file->second->held->mode & of_owner) != of_owner) throw NeedsBoundary{};
+    return 0;
+  }
+  if (holds_changes() || log_.orders_threads()) {
+    if (status(path).error == ENOTDIR && !log_.is_of_0_4()) return -ENOTDIR;
+  }
+  return log_.get({kStatus, path, mode}, [&] {
+    return written_.bring(path) ? or_error(::access(path.c_str(), mode)) : 0;
+  });
+}
+
+long FileSystem::may_create(const std::string& path) {
+  const std::string target = log_.get({kFacts, Fact::kName, path}, [&] {
+    return S_ISLNK(status_of(path, false).mode) ? real_path(path) : "";
+  });
+  return access(folder_of(target.empty() ? path : target), W_OK);
 }
 
 void FileSystem::require_none_held() const {
   if (holds_changes()) throw NeedsBoundary{};
 }
 
-long FileSystem::read(const std::string& path, std::uint64_t offset, std::span<char> room,
-                      const std::function<long(std::span<char>)>& read_disk) {
-  const auto status = held_status_.find(path);
-  if (status == held_status_.end()) {
-    if (holds_changes() && !apart_.contains(path)) this->status(path);
-    apart_.insert(path);
-    return read_disk(room);
+std::string FileSystem::list_folder(const std::string& path) {
+  require_none_held();
+  return look_at(path, SYS_getdents64, [&] {
+    std::string listing;
+    dirent** entries = nullptr;
+    const int count = ::scandir(path.c_str(), &entries, nullptr, ::alphasort);
+    for (dirent* const found : std::span(entries, std::max(count, 0))) {
+      const std::string name = found->d_name;
+      const unsigned char type = found->d_type;
+      std::free(found);
+      if (name.starts_with(kUndoPrefix)) continue;
+      dirent entry{.d_ino = nodes_.number_at(fmt::format("{}/{}", path, name), false),
+                   .d_type = type};
+      name.copy(entry.d_name, name.size());
+      entry.d_reclen = round_up(offsetof(dirent, d_name) + name.size() + 1, alignof(dirent));
+      entry.d_off = listing.size() + entry.d_reclen;
+      listing += chars_in(core::bytes_of(entry).first(entry.d_reclen));
+    }
+    std::free(entries);
+    return listing;
+  });
+}
+
+FileNode& FileSystem::open(const std::string& path, const FileStatus& status, bool reads,
+                           bool writes) {
+  const Author& author = books_.author();
+  const std::uint64_t number =
+      status.exists() || log_.is_of_0_4()
+          ? status.inode
+          : nodes_.unused_number(number_of_path(
+                fmt::format("{} {} {}", status.inode, author.now().of_job, author.now().of_pod)));
+  if (FileNode* const former = nodes_.named(path); former != nullptr && former->number != number)
+    follow(*former);
+  FileNode& file = nodes_.use(number, path);
+  const bool needs_more = (reads && !file.is_read) || (writes && !file.is_written);
+  file.is_read |= reads;
+  file.is_written |= writes;
+  file.is_due |= !status.exists();
+  file.size_at_opening = S_ISREG(status.mode) ? status.size : 0;
+  if (file.is_due) return file;
+  if (file.real && needs_more) nodes_.attach(file, path_of(file.real));
+  const std::uint64_t identity = log_.get({kFacts, Fact::kIdentity, number}, [&] {
+    nodes_.bring(file);
+    return file.identity;
+  });
+  if (!file.real && file.users == 1) {
+    file.identity = identity;
+    file.run = author.run;
+    nodes_.attach_if_at(file, path);
   }
-  if (held_.size() > kMostChangesToSearch) throw NeedsBoundary{};
+  return file;
+}
+
+FileStatus FileSystem::status(FileNode& file) {
+  const auto look = [&] {
+    return nodes_.bring(file) ? reader_.status(file, has_changed(file))
+                              : written_.last_status(file.path);
+  };
+  FileStatus found = file.is_in_image ? FileStatus{0, file.mode, file.content.bytes().size()}
+                     : file.held      ? *file.held
+                                      : log_.get({kStatus, file.number}, look);
+  found.inode = file.number;
+  return found;
+}
+
+bool FileSystem::follow(FileNode& file) {
+  if (file.is_in_image || file.held) return !file.is_in_image;
+  const auto [has_none, path] = log_.get({kFacts, Fact::kName, file.number}, [&] {
+    if (!nodes_.bring(file) && file.has_lost_name) written_.refuse_lost(file.path);
+    if (!file.real || is_at(file, file.path)) return std::pair(false, std::string());
+    const std::string name = nodes_.present_name(file);
+    return std::pair(name.empty(), file.path.starts_with('/') ? name : from_start(name));
+  });
+  if ((has_none || !path.empty()) && !file.has_lost_name) written_.forget(file.path);
+  if (!path.empty()) file.path = path;
+  file.has_lost_name = has_none;
+  return !has_none;
+}
+
+void FileSystem::require_quick_reads(const FileNode& file) const {
+  if (file.held && held_.size() > kMostChangesToSearch) throw NeedsBoundary{};
+}
+
+// Lays the held changes over what the disk has.
+long FileSystem::read(FileNode& file, std::uint64_t offset, std::span<char> room) {
+  if (file.is_in_image) {
+    const std::string_view content = file.content.bytes();
+    return content.copy(room.data(), room.size(), std::min(offset, content.size()));
+  }
+  if (!file.held) {
+    // That release looked at the file again whenever one more was held.
+    if (holds_changes() && log_.is_of_0_4() &&
+        held_numbers_.insert(~file.number - held_files_.size()).second)
+      status(file);
+    return reader_.read(file, has_changed(file), offset, room);
+  }
   const auto room_from = [&](std::uint64_t place) {
     return room.subspan(std::clamp(place, offset, offset + room.size()) - offset);
   };
   const auto creates = [&](const Change& change) {
-    return change.kind == kCreate && change.path == path;
+    return change.kind == kCreate && change.file == &file;
   };
-  room = room.first(room.size() - room_from(status->second.size).size());
-  const long on_disk = std::ranges::any_of(held_, creates) ? 0 : read_disk(room);
+  room = room.first(room.size() - room_from(file.held->size).size());
+  const long on_disk =
+      std::ranges::any_of(held_, creates) ? 0 : reader_.read(file, true, offset, room);
   if (on_disk < 0) return on_disk;
   std::ranges::fill(room_from(offset + on_disk), 0);
   for (const Change& change : held_) {
-    if (change.path != path) continue;
+    if (change.file != &file) continue;
     const std::span<char> rest = room_from(change.number);
     const std::uint64_t skipped = std::max(offset, change.number) - change.number;
     if (change.kind == kResize) std::ranges::fill(rest, 0);
@@ -73,42 +213,116 @@ long FileSystem::read(const std::string& path, std::uint64_t offset, std::span<c
   return std::ssize(room);
 }
 
-void FileSystem::hold(Change change) {
-  if (held_bytes_ > kMostHeldBytes) throw NeedsBoundary{};
-  // So every superstep with changes observes something, by which a replay knows that it is one.
-  FileStatus file = status(change.path);
-  if (!held_status_.contains(change.path)) {
-    written_.note_size(change.path, file.size);
-    held_keys_.insert(key_of(change.path, file));
-    apart_.clear();
-  }
-  if (!file.exists()) file = {.mode = S_IFREG | S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH};
-  if (change.kind == kAppend) change.number = file.size;
-  if (change.kind == kResize) file.size = change.number;
-  if (!change.text.empty()) file.size = std::max(file.size, change.number + change.text.size());
-  held_status_[change.path] = file;
-  held_bytes_ += sizeof change + change.text.size();
-  if (!held_.empty() && continues(held_.back(), change)) {
-    held_.back().text += change.text;
-  } else {
-    held_.push_back(std::move(change));
-  }
+void FileSystem::copy_into_image(FileNode& file, const FileStatus& status) {
+  std::string content(file.is_read ? status.size : 0, '\0');
+  if (!content.empty()) read(file, 0, content);
+  file.content.resize(memory_, status.size);
+  file.content.write(memory_, 0, content);
+  file.mode = status.mode;
 }
 
-long FileSystem::await(const Change& change) {
-  if (awaited_result_) return *std::exchange(awaited_result_, std::nullopt);
-  require_none_held();
+// False if the file has no name left for the notes. From then on it lives in the image.
+bool FileSystem::begin_holding(FileNode& file) {
+  if (!file.is_due && !follow(file)) {
+    if (!file.is_in_image) copy_into_image(file, status(file));
+    file.is_in_image = true;
+    return false;
+  }
+  if (held_files_.contains(file.path)) throw NeedsBoundary{};
+  // So every superstep with changes observes something, by which a replay knows that it is one.
+  FileStatus now = file.is_due ? status(file.path) : status(file);
+  written_.note_size(file.path, now.size);
+  now.changed_ns = log_.get({kFacts, Fact::kTime}, [] {
+    return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  });
+  held_numbers_.insert(now.inode);
+  held_files_[file.path] = &file;
+  file.held = now;
+  return true;
+}
+
+void FileSystem::change(FileNode& file, Change::Kind kind, std::uint64_t number,
+                        std::string_view text) {
+  if (held_bytes_ > kMostHeldBytes && !file.is_in_image) throw NeedsBoundary{};
+  if (!file.held && !begin_holding(file)) {
+    if (kind == kResize) file.content.resize(memory_, number);
+    if (!text.empty()) file.content.write(memory_, number, text);
+    return;
+  }
+  const mode_t mask = kind == kCreate ? file_mask() : 0;
+  FileStatus& after = *file.held;
+  if (std::exchange(after.error, 0) != 0) after.mode = S_IFREG | (number & ALLPERMS & ~mask);
+  if (kind == kAppend) number = after.size;
+  if (kind == kResize) after.size = number;
+  if (!text.empty()) after.size = std::max(after.size, number + text.size());
+  held_bytes_ += kBytesOfChange + text.size();
+  add_or_join(held_, {kind, file.path, number, std::string(text), &file, mask});
+}
+
+long FileSystem::set_mode(FileNode& file, mode_t mode) {
+  if (awaited_result_ || follow(file)) return await({kSetMode, file.path, mode});
+  begin_holding(file);
+  file.mode = (file.mode & S_IFMT) | (mode & ALLPERMS);
+  return 0;
+}
+
+// A scratch file lives on in the image, where it needs no notes and follows the rank to any host.
+void FileSystem::prepare_loss_of_name(const std::string& path, const std::string& successor) {
+  FileNode* const file = nodes_.named(path);
+  if (file == nullptr || file->is_leaving || path == successor) return;
+  if (!log_.is_of_0_4()) require_none_held();
+  const FileStatus now = status(*file);
+  const bool stays = log_.get({kFacts, Fact::kIsAlone, file->number}, [&] {
+    if (!file->real) return false;
+    if (!is_at(*file, path, false) || is_at(*file, successor, false)) return true;
+    file->sources.of_replay = {};
+    return links_of(file->real) > 1 || now.size > kMostBytesToTakeIn ||
+           is_open_elsewhere(file->real);
+  });
+  if (stays || !S_ISREG(now.mode)) return;
+  copy_into_image(*file, now);
+  file->is_leaving = true;
+}
+
+// What must fail needs no notes, for which there may be no room either.
+long FileSystem::foresee_failure(const Change& change) {
+  if (change.kind == kLink && !log_.is_of_0_4()) {
+    if (const int error = status(change.text, change.number != 0).error) return -error;
+  }
   const FileStatus before = status(change.path, false);
   const bool makes_name = change.kind == kCreateNew || change.kind == kMakeFolder ||
                           change.kind == kLink || change.kind == kSymlink;
-  if (before.exists() == makes_name) return makes_name ? -EEXIST : -before.error;
-  // What must fail needs no notes, for which there may be no room either.
+  if (makes_name && before.exists()) return -EEXIST;
+  if (change.kind == kRename && before.error == ENOENT && !log_.is_of_0_4()) {
+    // Linux looks for both folders first.
+    for (const std::string& path : {change.path, change.text}) {
+      const FileStatus folder = status(folder_of(path));
+      if (!S_ISDIR(folder.mode)) return folder.exists() ? -ENOTDIR : -folder.error;
+    }
+  }
+  if (!before.exists() && (!makes_name || before.error != ENOENT)) return -before.error;
   const bool changes_folder = change.kind != kCommand && change.kind != kSetMode;
   if (const long allowed = changes_folder ? access(folder_of(change.path), W_OK) : 0; allowed < 0)
     return allowed;
-  if (const long allowed = change.kind == kRename ? access(folder_of(change.text), W_OK) : 0;
-      allowed < 0)
-    return allowed;
+  if (change.kind != kRename) return 0;
+  if (S_ISREG(type_of_entry(folder_of(change.text), true))) return -ENOTDIR;
+  return access(folder_of(change.text), W_OK);
+}
+
+long FileSystem::await(const Change& change) {
+  if (awaited_result_) {
+    // A save of release 0.4.0 may have come between the renaming and this.
+    if (change.kind == kRename && *awaited_result_ >= 0)
+      nodes_.note_renaming(change.path, change.text);
+    return *std::exchange(awaited_result_, std::nullopt);
+  }
+  if (change.kind == kRemove) prepare_loss_of_name(change.path, "");
+  if (change.kind == kRename) prepare_loss_of_name(change.text, change.path);
+  require_none_held();
+  if (const long failure = foresee_failure(change); failure < 0) {
+    nodes_.note_staying();
+    return failure;
+  }
   held_.push_back(change);
   if (change.kind == kCommand) {
     held_.back().number = log_.get(ObservedLog::Topic::kHost, [&] {
@@ -119,20 +333,59 @@ long FileSystem::await(const Change& change) {
   throw NeedsBoundary{};
 }
 
-void FileSystem::note_closed(const std::string& path) {
-  holds_changes() ? closed_.push_back(path) : written_.note_closed(path);
+void FileSystem::note_closed(const FileNode& file) {
+  if (file.is_in_image || file.has_lost_name) return;
+  holds_changes() ? closed_.push_back(file.path) : written_.note_closed(file.path);
+}
+
+// A receipt goes by the order of the changes, which must not be that in which threads came.
+void FileSystem::end_superstep() {
+  reader_.end_superstep();
+  if (!holds_changes() || log_.is_of_0_4()) return;
+  if (log_.orders_threads()) {
+    std::ranges::stable_sort(held_, {}, &Change::path);
+    for (Change& change : std::exchange(held_, {})) add_or_join(held_, std::move(change));
+    std::ranges::sort(closed_);
+  }
+  std::uint64_t outline = 0;
+  for (const Change& change : held_) outline += short_digest(change.path) * change.text.size();
+  if (log_.get(ObservedLog::Topic::kBatch, [&] { return outline; }) != outline)
+    refuse_other_changes();
 }
 
 Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
-  const std::vector<Change> changes = std::exchange(held_, {});
-  held_status_.clear();
-  held_keys_.clear();
+  std::vector<Change> changes = std::exchange(held_, {});
+  held_files_.clear();
+  held_numbers_.clear();
   held_bytes_ = 0;
   if (earlier) maker_.replay(changes, *earlier);
   Receipt receipt = earlier ? *earlier : maker_.make(changes, is_replaying);
   if (!changes.back().is_of_content()) awaited_result_ = receipt.back().result;
+  nodes_.note_made(changes, receipt);
   for (const std::string& path : std::exchange(closed_, {})) written_.note_closed(path);
   return receipt;
+}
+
+void FileSystem::restore() {
+  written_.restore();
+  for (FileNode& file : std::views::values(nodes_.all())) nodes_.find_again(file);
+  require_no_command_cut_short(books_);
+}
+
+// In a replay the disk may be further than the program.
+void FileSystem::prepare_save(bool is_replaying) {
+  undo_.note_save();
+  if (is_replaying) return;
+  for (FileNode& file : std::views::values(nodes_.all())) nodes_.bring(file);
+  nodes_.prepare_save();
+  written_.survey();
+  for (FileNode& file : std::views::values(nodes_.all()))
+    reader_.prepare_save(file, has_changed(file));
+}
+
+void FileSystem::finish() {
+  maker_.require_none_lost();
+  if (!std::exchange(has_finished_, true)) require_no_command_cut_short(books_);
 }
 
 }  // namespace polder::image

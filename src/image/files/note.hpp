@@ -22,13 +22,13 @@ struct Note {
   enum class Kind : std::uint8_t {
     // The *steps back*, each of which undoes a change that is about to be made.
     kAbsent,   // nothing had this name
-    kSize,     // the file had `size` bytes
+    kSize,     // the file had `size` bytes. In this and the next, `text` is its identity
     kBytes,    // its `size` bytes at `offset` are in the file `kept`, from `number` on
     kName,     // this was the name of what is now `kept`
     kFolder,   // it was an empty folder of mode `number`
     kMode,     // it had the mode `number`
     kMoved,    // to `text`
-    kCommand,  // `text` ran, and nothing undoes that
+    kCommand,  // `text` ran, and nothing undoes that. `kept` is its ticket
     // How far the rank has come on this disk.
     kBegun,
     kAppending,  // `size` bytes, whose digest is `number`
@@ -60,6 +60,10 @@ struct Note {
   std::uint64_t place_in_file = 0;  // as read_notes found it
 
   bool is_step_back() const { return kind <= Kind::kCommand; }
+  bool is_of_content() const { return kind == Kind::kSize || kind == Kind::kBytes; }
+  bool is_of_file(std::uint64_t identity) const {
+    return is_of_content() && is_lasting(identity) && text == std::to_string(identity);
+  }
 };
 
 std::uint64_t draw_identity();  // at random, and never 0

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <csignal>
 #include <ranges>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "model/operations.hpp"
@@ -40,13 +42,36 @@ Descriptor lock_of_changes(fs::path notes) {
   return create_unseen(notes.replace_extension(".changing"));
 }
 
+// Its number, and then what no other process of any host has. Empty if that is not known.
+std::string describe_process(pid_t process) {
+  const auto text_in = [](const std::string& path) { return read_at(open_unseen(path), 0, 1024); };
+  const std::string status = text_in(fmt::format("/proc/{}/stat", process));
+  const std::string boot = text_in("/proc/sys/kernel/random/boot_id");
+  if (status.empty() || boot.empty()) return "";
+  constexpr int kFieldsFromNameToStart = 20;
+  std::istringstream fields(status.substr(status.rfind(')') + 1));
+  std::string start;
+  for (int field = 0; field < kFieldsFromNameToStart; ++field) fields >> start;
+  return fmt::format("{} {} {} {}", process, start, status_unseen("/proc/self/ns/pid").inode, boot);
+}
+
+// It has been replaced, and would end itself as soon as it noticed.
+bool end_holder_on_this_host(const Descriptor& lock) {
+  const std::string holder = read_at(lock, 0, 1024);
+  const auto process = static_cast<pid_t>(std::strtol(holder.c_str(), nullptr, 10));
+  const std::string here = process > 0 && process != ::getpid() ? describe_process(process) : "";
+  return !here.empty() && holder.starts_with(here) && ::kill(process, SIGKILL) == 0;
+}
+
 void await_changes(const fs::path& notes) {
   const Descriptor lock = lock_of_changes(notes);
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
-  fmt::print(stderr,
-             "an earlier process of rank {} stands still in the middle of changing files in {}. "
-             "The job waits until it has woken or ended\n",
-             notes.stem().string(), notes.parent_path().parent_path().string());
+  if (!end_holder_on_this_host(lock)) {
+    fmt::print(stderr,
+               "an earlier process of rank {} stands still in the middle of changing files in {}. "
+               "The job waits until it has woken or ended\n",
+               notes.stem().string(), notes.parent_path().parent_path().string());
+  }
   ::flock(lock.get(), LOCK_EX);
 }
 
@@ -58,13 +83,14 @@ std::string Author::notebook_in(const std::string& folder) const {
 
 std::optional<std::uint64_t> Notebook::identity_in(const std::string& folder,
                                                    const Author& author) {
+  if (!is_own_folder(author.notebook_in(folder))) return std::nullopt;
   return identity_at_start_of(open_unseen(author.notebook_in(folder) + "/identity"));
 }
 
 void Notebook::create_in(const std::string& folder, const Author& author) {
   const std::string path = author.notebook_in(folder);
   const fs::path draft = fmt::format("{}-{}", path, author.rank);
-  fs::create_directory(draft);
+  create_private_folder(draft);
   create_unseen(draft / settled_mark(author));
   create_unseen(draft / "turns");
   write_durably(draft / "identity", text_of(draw_identity()));
@@ -73,7 +99,9 @@ void Notebook::create_in(const std::string& folder, const Author& author) {
 }
 
 Notebook::Notebook(std::string folder, std::uint64_t identity, const Author& author)
-    : folder_(std::move(folder)), identity_(identity), author_(author) {}
+    : folder_(std::move(folder)), identity_(identity), author_(author) {
+  ::syscall(SYS_chmod, file("").c_str(), S_IRWXU);  // release 0.4.0 let anybody in
+}
 
 std::string Notebook::file(std::string_view name) const {
   return fs::path(author_.notebook_in(folder_)) / name;
@@ -147,6 +175,9 @@ Descriptor Notebook::begin_work() {
 
 Descriptor Notebook::begin_changes() const {
   Descriptor lock = lock_of_changes(own_file());
+  static const std::string self = describe_process(::getpid());
+  open_own_or_die();
+  write_at(lock, 0, self);
   ::flock(lock.get(), LOCK_EX);
   open_own_or_die();
   return lock;
@@ -277,6 +308,20 @@ std::vector<std::string> Notebook::references() const {
 bool Notebook::is_settled() const { return status_of(file(settled_mark(author_))).exists(); }
 
 void Notebook::mark_as_settled() const { create_unseen(file(settled_mark(author_))); }
+
+std::vector<Note> steps_back_in(const NotebookSet& books) {
+  std::vector<Note> steps;
+  for (const auto& [identity, book] : books) {
+    for (const std::string& path : book->files_of_ranks()) {
+      for (Note& note : book->read(open_unseen(path))) {
+        if (!note.kept.empty()) note.kept = book->file(note.kept);
+        if (note.is_step_back()) steps.push_back(std::move(note));
+      }
+    }
+  }
+  std::ranges::stable_sort(steps, {}, &Note::turn);
+  return steps;
+}
 
 NotebookLocks::NotebookLocks(const NotebookSet& books) {
   for (const auto& [identity, book] : books) {

@@ -53,9 +53,11 @@ class Notebook {
   bool has_new_step_back() const;
   void sync(std::uint64_t turn = 0);
   [[nodiscard]] Descriptor begin_work();  // of_others() waits while that lives
-  // Ends this process if it has been replaced. Otherwise whoever replaces it waits while the result
-  // lives, since a process that froze between that check and a change would make it when it wakes.
+  // Ends this process if it has been replaced. Otherwise a successor on another host waits while
+  // the result lives, since a process that froze between that check and a change would make it when
+  // it wakes.
   [[nodiscard]] Descriptor begin_changes() const;
+  void die_if_replaced() const { open_own_or_die(); }
   // Ends the right of all ranks' present processes to change files, and waits for any that is at
   // it.
   void replace_all_authors() const;
@@ -96,6 +98,9 @@ class Notebook {
 
 // By identity, which is the order in which they are locked.
 using NotebookSet = std::map<std::uint64_t, std::shared_ptr<Notebook>>;
+
+// Those of all ranks, in order of turn. Each `kept` is a whole path.
+std::vector<Note> steps_back_in(const NotebookSet& books);
 
 // Keeps other ranks that ask for one of these waiting, while it lives.
 class NotebookLocks {

@@ -32,6 +32,9 @@ std::string consent_for(const Trace& trace) {
 // it cannot pass for the whole.
 void remove_together(const std::string& notebook) {
   const std::string folder = notebook + "-ended";
+  for (const std::string& one : {notebook, folder}) {
+    if (stat_unseen(one, false) && !is_own_folder(one) && stat_unseen(one, false)) return;
+  }
   std::error_code error;
   std::filesystem::remove_all(folder, error);
   std::filesystem::rename(notebook, folder, error);
@@ -66,6 +69,14 @@ void Notebooks::begin() {
   if (!are_kept()) return;
   author_.start = author_.now();
   const std::uint64_t saved_timeline = std::exchange(timeline_, author_.timeline);
+  // Pods have come unequally far, and their changes to one file cannot be taken back apart.
+  if (saved_timeline != timeline_ && author_.start.of_pod > 0 && !earlier_traces_.empty()) {
+    throw UsageError(
+        "this resume cannot replay what the program observed after the saves of a halt, and its "
+        "files cannot be taken back to those. Bring back the missing disks, or resume with "
+        "--accept-changed-inputs, which goes back to the job save");
+  }
+  job_save_at_start_ = job_save();
   if (saved_timeline != timeline_) forks_[saved_timeline] = author_.start.of_job;
   if (can_write(".")) {
     home_ = start_ = real_path(".");
@@ -122,7 +133,7 @@ void Notebooks::leave_traces(std::span<const Change> changes, core::StepId step)
 }
 
 bool Notebooks::is_traced(std::uint64_t identity) const {
-  return std::ranges::count(traces_of_batch_, identity, &Trace::notebook) > 0;
+  return !traces_of_batch_ || std::ranges::count(*traces_of_batch_, identity, &Trace::notebook) > 0;
 }
 
 void Notebooks::end() {
@@ -133,10 +144,9 @@ void Notebooks::end() {
 }
 
 void Notebooks::note_save() {
-  const Index job_save = worker_.saves().on_disks;
-  if (job_save_ == job_save) return;
+  if (job_save_ == job_save()) return;
   // The job save before the newest is for --accept-older-save.
-  const Index older = std::exchange(job_save_, job_save).value_or(0);
+  const Index older = std::exchange(job_save_, job_save()).value_or(0);
   for (const auto& [identity, book] : known_) book->forget_before(older);
 }
 
@@ -197,6 +207,7 @@ void Notebooks::prepare_look_at(const std::string& path) {
 }
 
 std::string Notebooks::real_path_of(const Change& change) const {
+  if (!change.present_name.empty()) return change.present_name;
   if (change.kind == Change::Kind::kCommand) return (home_.empty() ? real_path(".") : home_) + "/.";
   if (change.kind != Change::Kind::kSetMode) return real_path(change.path, change.is_of_content());
   return real_path(change.path) + (S_ISDIR(status_of(change.path).mode) ? "/." : "");
@@ -222,8 +233,10 @@ Place Notebooks::find(const std::string& real_path) {
 std::shared_ptr<Notebook> Notebooks::open_in(const std::string& folder) {
   if (!notebook_in(folder)) Notebook::create_in(folder, author_);
   if (std::shared_ptr<Notebook> book = notebook_in(folder)) return book;
-  throw UsageError(fmt::format("the job's notes in {} are damaged. Put them back, and resume",
-                               author_.notebook_in(folder)));
+  throw UsageError(
+      fmt::format("the job's notes in {} are damaged, or that folder is another user's. Put them "
+                  "back, and resume",
+                  author_.notebook_in(folder)));
 }
 
 std::shared_ptr<Notebook> Notebooks::open_home() {
@@ -256,6 +269,16 @@ bool Notebooks::is_newer_than_notes(const std::string& path) {
   return are_kept() && std::ranges::any_of(find(real_path(path)).all, [&](const auto& book) {
            return status_of(path).changed_ns >= status_of(book.second->file("identity")).changed_ns;
          });
+}
+
+bool Notebooks::has_changed(const std::string& path, std::uint64_t identity, Index superstep) {
+  if (!are_kept()) return false;
+  const Place place = find(real_path(path));
+  return std::ranges::any_of(steps_back_in(place.all), [&](const Note& note) {
+    const bool writes = note.is_of_content() || note.kind == Note::Kind::kAbsent;
+    return writes && note.moment.of_job >= superstep &&
+           (note.path == place.path || note.is_of_file(identity));
+  });
 }
 
 bool Notebooks::is_gone(std::uint64_t identity, NotebookSet witnesses) {

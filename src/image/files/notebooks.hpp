@@ -47,11 +47,16 @@ class Notebooks {
   // That of the folder where the program starts, or else of the user's home. It refers to all
   // others, and notes commands. Null if neither can be written.
   std::shared_ptr<Notebook> open_home();
+  std::shared_ptr<Notebook> home() { return notebook_in(home_); }  // if it is there yet
   NotebookSet reachable();
 
   // Whether this disk has had the change to this path that got the stamp.
   bool has_had(const std::string& real_path, const Stamp& stamp);
   bool is_newer_than_notes(const std::string& path);  // as all that the job has written is
+  // Whether any rank has made or written the file since that superstep, which had a job save.
+  bool has_changed(const std::string& path, std::uint64_t identity, Index superstep);
+  Index job_save() const { return worker_.saves().on_disks; }
+  Index job_save_at_start() const { return job_save_at_start_; }  // of this process
   // Whether a timeline has been left since, so that a file may hold what the job has given up.
   bool has_forked_since(const Stamp& stamp) const;
 
@@ -71,11 +76,12 @@ class Notebooks {
   std::string start_;  // the folder, if it can be written
   std::string home_;
   NotebookSet known_;
-  std::vector<Trace> earlier_traces_;  // from other runs
-  std::vector<Trace> traces_of_batch_;
+  std::vector<Trace> earlier_traces_;                  // from other runs
+  std::optional<std::vector<Trace>> traces_of_batch_;  // release 0.4.0 left none
   std::set<std::string> looked_at_;
   std::map<std::uint64_t, bool> gone_;
   std::optional<Index> job_save_;
+  Index job_save_at_start_ = 0;
   bool has_ended_before_ = false;
 
   std::uint64_t timeline_ = 0;

@@ -1,11 +1,11 @@
-// What a descriptor of the program in an image stands for. A save holds all but the last two.
+// What a descriptor of the program in an image stands for.
 #pragma once
 
 #include <fcntl.h>
 
 #include <optional>
 
-#include "image/files/real_file.hpp"
+#include "image/files/note.hpp"
 #include "image/machine/image_buffer.hpp"
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
@@ -19,26 +19,70 @@ struct Beginning {
   POLDER_FIELDS(file_size, digest)
 };
 
+// Bytes that the program has read.
+struct Excerpt {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint64_t digest = 0;
+  POLDER_FIELDS(offset, size, digest)
+};
+
+// A file, folder or device that the rank has open, however often and by whatever names.
+struct FileNode {
+  // These are the same in every replay.
+  std::uint64_t number = 0;  // which the program takes for its inode
+  std::string path;  // as last observed. From the worker's starting folder, unless it is absolute
+  int users = 0;     // open files and mappings
+  bool is_read = false;
+  bool is_written = false;
+  bool has_lost_name = false;  // so `path` is not its own
+  bool is_leaving = false;     // its only name is about to go, and `content` has been read
+  bool is_in_image = false;    // `content` and `mode` are all there is of it
+  ImageBuffer content;
+  mode_t mode = 0;
+  std::uint64_t size_at_opening = 0;
+
+  // By these a new process finds the file again, or makes sure of one in its place.
+  std::uint64_t identity = 0;  // see identity_of
+  std::uint64_t run = 0;       // in which it was last found
+  std::optional<Beginning> beginning;
+  std::vector<Excerpt> replayed;
+  POLDER_FIELDS(number, path, users, is_read, is_written, has_lost_name, is_leaving, is_in_image,
+                content, mode, size_at_opening, identity, run, beginning, replayed)
+
+  // The rest is this process's own.
+  std::optional<FileStatus> held;  // that it will have, if changes of it are held
+  bool is_due = false;             // a held change creates it
+  Descriptor real;
+  bool is_here = false;  // this disk has been given what the rank had written
+
+  // For reading.cpp.
+  struct Sources {
+    bool are_checked = false;
+    std::optional<bool> is_of_job;
+    Descriptor copy;                // the agent's, of an input
+    std::int64_t original_ns = 0;   // the copy serves while the file itself has this time
+    std::int64_t beginning_ns = 0;  // the file's time when `beginning` was taken
+    Descriptor of_replay;
+    std::vector<Note> notes;  // that lead to what it held earlier, the last first
+  } sources;
+};
+
 struct OpenFile {
   enum class Kind : std::uint8_t {
-    kNamed,     // a file, a folder or a device
-    kNameless,  // `content` is all there is of it
-    kInput,     // until it is first read, and becomes nameless
+    kFile,
+    kInput = 2,  // until it is first read
     kOutput,
     kError,
     kNull,
   };
 
   Kind kind{};
-  std::string path;  // from the folder in which the worker starts, unless it is absolute
+  std::uint64_t node = 0;
   int flags = 0;
   std::uint64_t position = 0;
-  std::uint64_t size_at_opening = 0;
-  ImageBuffer content;  // of a folder, its entries as getdents64 gives them
-  std::optional<Beginning> beginning;
-  Descriptor real;                // for reading, and opened when it is first needed
-  std::optional<bool> is_of_job;  // as this process has found out
-  POLDER_FIELDS(kind, path, flags, position, size_at_opening, content, beginning)
+  ImageBuffer entries;  // of a folder, as getdents64 gives them
+  POLDER_FIELDS(kind, node, flags, position, entries)
 
   bool reads() const { return (flags & O_ACCMODE) != O_WRONLY; }
   bool writes() const { return (flags & O_ACCMODE) != O_RDONLY; }

@@ -1,19 +1,23 @@
 #include "image/files/reading.hpp"
 
-#include <dirent.h>
 #include <fmt/core.h>
+
+#include <algorithm>
 
 namespace polder::image {
 namespace {
-
-constexpr auto kContent = ObservedLog::Topic::kFileContent;
 
 // Bytes that the job itself may soon overwrite are kept as observed values, and of the others only
 // a digest.
 constexpr std::uint64_t kMostBytesOfSmallFile = std::uint64_t{64} << 10;
 constexpr std::uint64_t kMostKeptBytesInSuperstep = std::uint64_t{64} << 20;
 
+constexpr std::size_t kLeastRepeatedBytes = 512;
+constexpr std::size_t kMostRepeatedBytes = std::size_t{256} << 20;
+constexpr std::size_t kMostSeen = 1 << 15;
+
 constexpr std::uint64_t kMostBytesOfBeginning = std::uint64_t{64} << 20;
+constexpr std::size_t kMostExcerpts = 1024;
 
 [[noreturn]] void refuse_changed(const std::string& path) {
   throw UsageError(fmt::format(
@@ -26,83 +30,158 @@ Digest digest_of_beginning(const Descriptor& file, std::uint64_t size) {
   return digest_of(bytes_in(read_at(file, 0, std::min(size, kMostBytesOfBeginning))));
 }
 
-const Descriptor& real(OpenFile& file) {
-  if (file.real) return file.real;
-  file.real = open_to_read(file.path);
-  if (!file.real) refuse_changed(file.path);
-  if (const auto& saved = file.beginning;
-      saved && (status_of(file.path).size < saved->file_size ||
-                digest_of_beginning(file.real, saved->file_size) != saved->digest)) {
-    refuse_changed(file.path);
-  }
-  return file.real;
-}
-
 struct Reading {
   std::int64_t size = 0;
   std::string bytes;
   std::optional<std::uint64_t> digest;  // in place of those
   POLDER_FIELDS(size, bytes, digest)
-
-  bool operator==(const Reading&) const = default;
 };
 
-long read_disk(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
-               std::span<char> room) {
-  const auto read = [&](bool keeps_bytes) {
-    const long size = read_into(real(file), offset, room);
-    const std::string_view bytes(room.data(), std::max(size, 0L));
-    return keeps_bytes ? Reading{size, std::string(bytes)} : Reading{size, {}, short_digest(bytes)};
-  };
-  const auto read_first = [&] {
-    if (!file.is_of_job) file.is_of_job = disk.may_have_written(file.path);
-    const bool may_change = file.size_at_opening <= kMostBytesOfSmallFile || file.writes() ||
-                            *file.is_of_job || disk.has_written(file.path);
-    return read(may_change && log.spend(room.size(), kMostKeptBytesInSuperstep));
-  };
-  const Reading first = disk.look_at_disk(file.path, read_first, kContent);
-  first.bytes.copy(room.data(), room.size());
-  if (first.digest && log.is_replaying() && read(false) != first) refuse_changed(file.path);
-  return first.size;
+// Lays what the notes have kept over the file's bytes, the last first, until they are the excerpt.
+bool read_as_it_was(const Descriptor& file, std::span<const Note> notes, const Excerpt& excerpt,
+                    std::span<char> room) {
+  const auto is_right = [&] { return short_digest({room.data(), room.size()}) == excerpt.digest; };
+  std::ranges::fill(room.subspan(std::max(read_into(file, excerpt.offset, room), 0L)), 0);
+  for (const Note& note : notes) {
+    const std::uint64_t start = std::max(note.offset, excerpt.offset);
+    const std::uint64_t end = std::min(note.offset + note.size, excerpt.offset + excerpt.size);
+    if (note.kind != Note::Kind::kBytes || start >= end) continue;
+    if (is_right()) return true;
+    read_into(open_unseen(note.kept), note.number + start - note.offset,
+              room.subspan(start - excerpt.offset, end - start));
+  }
+  return is_right();
 }
 
 }  // namespace
 
-long read_named(FileSystem& disk, ObservedLog& log, OpenFile& file, std::uint64_t offset,
-                std::span<char> room) {
-  return disk.read(file.path, offset, room,
-                   [&](std::span<char> part) { return read_disk(disk, log, file, offset, part); });
+// The agent checks each input as it is opened, and may give its copy. That serves only until the
+// job writes the file.
+const Descriptor& FileReader::source(FileNode& file, bool is_own) {
+  FileNode::Sources& sources = file.sources;
+  if (!sources.is_of_job) {
+    sources.is_of_job = books_.is_newer_than_notes(file.path);
+    sources.copy = open_to_read(file.path);
+    if (file.real && (is_at(file, path_of(sources.copy)) || !is_at(file, file.path)))
+      sources.copy = {};
+  }
+  if (sources.copy && file.real) {
+    const std::int64_t now = status_of(file.real).changed_ns;
+    const bool is_touched = std::exchange(sources.original_ns, now) != now;
+    if (is_own || (is_touched && books_.has_changed(file.path, file.identity, 0)))
+      sources.copy = {};
+  }
+  return sources.copy ? sources.copy : file.real;
 }
 
-std::string list_folder(FileSystem& disk, const std::string& path) {
-  disk.require_none_held();
-  return disk.look_at(path, [&] {
-    std::string listing;
-    dirent** entries = nullptr;
-    const int count = ::scandir(path.c_str(), &entries, nullptr, ::alphasort);
-    for (dirent* const found : std::span(entries, std::max(count, 0))) {
-      const std::string name = found->d_name;
-      const unsigned char type = found->d_type;
-      std::free(found);
-      if (name.starts_with(kUndoPrefix)) continue;
-      dirent entry{.d_ino = number_of_path(fmt::format("{}/{}", path, name)), .d_type = type};
-      name.copy(entry.d_name, name.size());
-      entry.d_reclen = round_up(offsetof(dirent, d_name) + name.size() + 1, alignof(dirent));
-      entry.d_off = listing.size() + entry.d_reclen;
-      listing += chars_in(core::bytes_of(entry).first(entry.d_reclen));
-    }
-    std::free(entries);
-    return listing;
+FileStatus FileReader::status(FileNode& file, bool is_own) {
+  const bool may_be_input = file.is_read && !is_own && file.size_at_opening > 0;
+  const Descriptor& real = may_be_input ? source(file, false) : file.real;
+  return real ? status_of(real) : status_of(file.path);
+}
+
+// What the job itself has changed is as a calm run would find it.
+bool FileReader::is_as_read(FileNode& file, bool is_own) {
+  const Descriptor& real = source(file, is_own);
+  if (file.sources.are_checked || !real) return static_cast<bool>(real);
+  const auto is_there = [&](const Excerpt& excerpt) {
+    return short_digest(read_at(real, excerpt.offset, excerpt.size)) == excerpt.digest;
+  };
+  const auto begins_alike = [&](const Beginning& saved) {
+    return status_of(real).size >= saved.file_size &&
+           digest_of_beginning(real, saved.file_size) == saved.digest;
+  };
+  file.sources.are_checked =
+      is_own ||
+      ((!file.beginning || begins_alike(*file.beginning)) &&
+       std::ranges::all_of(file.replayed, is_there)) ||
+      books_.has_changed(file.path, file.identity, books_.job_save_at_start());
+  if (file.sources.are_checked) file.replayed.clear();
+  return file.sources.are_checked;
+}
+
+bool FileReader::read_again(FileNode& file, const Excerpt& excerpt, std::span<char> room) {
+  FileNode::Sources& sources = file.sources;
+  const auto serves = [&](Descriptor candidate) {
+    sources.of_replay = std::move(candidate);
+    return sources.of_replay && read_as_it_was(sources.of_replay, sources.notes, excerpt, room);
+  };
+  if (serves(std::move(sources.of_replay))) return true;
+  if (!file.has_lost_name) written_.bring(file.path);
+  if (serves(open_to_read(file.path))) return true;
+  if (!books_.are_kept()) return false;
+  const Place place = books_.find(real_path(file.path));
+  sources.notes = steps_back_in(place.all);
+  std::erase_if(sources.notes, [&](const Note& note) {
+    return note.kept.empty() || (note.path != place.path && !note.is_of_file(file.identity));
   });
+  std::ranges::reverse(sources.notes);
+  return serves(open_unseen(nodes_.find_again(file) ? path_of(file.real) : file.path)) ||
+         std::ranges::any_of(sources.notes, [&](const Note& note) {
+           return note.kind == Note::Kind::kName && serves(open_unseen(note.kept));
+         });
 }
 
-void note_beginning(OpenFile& file) {
-  if (file.beginning) return;
-  if (!file.real) file.real = open_to_read(file.path);
-  if (file.real)
-    file.beginning = {file.size_at_opening, digest_of_beginning(file.real, file.size_at_opening)};
+long FileReader::read(FileNode& file, bool is_own, std::uint64_t offset, std::span<char> room) {
+  const auto read_first = [&] {
+    if (!nodes_.bring(file) && !file.has_lost_name) written_.refuse_lost(file.path);
+    if (!file.is_here || !is_as_read(file, is_own)) refuse_changed(file.path);
+    const long size = read_into(source(file, is_own), offset, room);
+    const std::string_view bytes(room.data(), std::max(size, 0L));
+    const std::uint64_t digest = short_digest(bytes);
+    const bool may_change = file.size_at_opening <= kMostBytesOfSmallFile || file.is_written ||
+                            *file.sources.is_of_job || is_own;
+    if (may_change && !places_.contains(digest) &&
+        log_.spend(bytes.size(), kMostKeptBytesInSuperstep))
+      return Reading{size, std::string(bytes)};
+    return Reading{size, {}, digest};
+  };
+  const Reading first =
+      log_.get({ObservedLog::Topic::kFileContent, file.number, offset, room.size()}, read_first);
+  if (first.size <= 0) return first.size;
+  room = room.first(std::min<std::size_t>(first.size, room.size()));
+  const Excerpt excerpt{offset, room.size(),
+                        first.digest ? *first.digest : short_digest(first.bytes)};
+  note_kept(excerpt.digest, first.bytes);
+  if (!log_.is_replaying()) return first.size;
+  if (!first.digest) {
+    first.bytes.copy(room.data(), room.size());
+  } else if (const auto place = places_.find(excerpt.digest); place != places_.end()) {
+    repeated_.bytes().copy(room.data(), room.size(), place->second);
+  } else if (!read_again(file, excerpt, room)) {
+    refuse_changed(file.path);
+  }
+  if (file.size_at_opening > 0 && file.replayed.size() < kMostExcerpts)
+    file.replayed.push_back(excerpt);
+  return first.size;
 }
 
-std::uint64_t number_of_path(const std::string& path) { return short_digest(path) >> 1; }
+void FileReader::note_kept(std::uint64_t digest, std::string_view bytes) {
+  if (bytes.size() < kLeastRepeatedBytes || log_.is_of_0_4()) return;
+  if (!seen_.insert(digest).second) due_.try_emplace(digest, bytes);
+}
+
+void FileReader::end_superstep() {
+  if (seen_.size() > kMostSeen) seen_.clear();
+  for (const auto& [digest, bytes] : std::exchange(due_, {})) {
+    if (repeated_.bytes().size() + bytes.size() > kMostRepeatedBytes) {
+      repeated_.resize(memory_, 0);
+      places_.clear();
+    }
+    seen_.erase(digest);
+    places_[digest] = repeated_.bytes().size();
+    repeated_.write(memory_, places_[digest], bytes);
+  }
+}
+
+void FileReader::prepare_save(FileNode& file, bool is_own) {
+  if (is_own || file.is_in_image) return file.beginning.reset();
+  if (!file.is_read || file.size_at_opening == 0 || !file.is_here || !is_as_read(file, false))
+    return;
+  const Descriptor& real = source(file, false);
+  const FileStatus now = status_of(real);
+  if (std::exchange(file.sources.beginning_ns, now.changed_ns) != now.changed_ns || !file.beginning)
+    file.beginning = {now.size, digest_of_beginning(real, now.size)};
+}
 
 }  // namespace polder::image

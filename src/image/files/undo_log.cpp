@@ -20,11 +20,12 @@ void UndoLog::note_before(const Change& change, const Place& place) {
   if (created_.contains(place.path)) return;
   switch (change.kind) {
     case Do::kAppend:
-      return note_overwriting(place, 0, 0);
+      return note_overwriting(change, place, 0, 0);
     case Do::kWrite:
-      return note_overwriting(place, change.number, change.number + change.text.size());
+      return note_overwriting(change, place, change.number, change.number + change.text.size());
     case Do::kResize:
-      return note_overwriting(place, change.number, std::numeric_limits<std::uint64_t>::max());
+      return note_overwriting(change, place, change.number,
+                              std::numeric_limits<std::uint64_t>::max());
     case Do::kSetMode:
       return place.book->add(
           {.kind = kMode, .path = place.path, .number = status_of(place.path).mode});
@@ -35,24 +36,28 @@ void UndoLog::note_before(const Change& change, const Place& place) {
     case Do::kCommand:
       return;
     default:
-      if (status_of(place.path, false).exists()) return;
+      if (change.has_descriptor() || status_of(place.path, false).exists()) return;
       place.book->add({kAbsent, place.path});
       if (change.kind != Do::kLink) created_[place.path] = place.book->identity();
   }
 }
 
-void UndoLog::note_overwriting(const Place& place, std::uint64_t start, std::uint64_t end) {
-  const FileStatus now = fresh_status_of(place.path);
-  if (!now.exists()) return;
-  const auto [file, is_first] = files_.try_emplace({place.book->identity(), now.inode});
+void UndoLog::note_overwriting(const Change& change, const Place& place, std::uint64_t start,
+                               std::uint64_t end) {
+  const std::string target = change.target();
+  const FileStatus now = fresh_status_of(target);
+  if (!now.exists() || (change.has_descriptor() && links_of(change.file->real) == 0)) return;
+  const std::uint64_t identity = identity_of(target);
+  const auto [file, is_first] = files_.try_emplace({place.book->identity(), identity});
   auto& unkept = file->second.unkept;
   if (is_first) {
-    place.book->add({.kind = kSize, .path = place.path, .size = now.size});
+    place.book->add(
+        {.kind = kSize, .path = place.path, .size = now.size, .text = std::to_string(identity)});
     unkept[now.size] = 0;
   }
   for (auto range = unkept.upper_bound(start); range != unkept.end() && range->second < end;) {
     const auto [last, first] = *range;
-    keep_bytes(place, std::max(first, start), std::min({last, end, now.size}));
+    keep_bytes(target, place, std::max(first, start), std::min({last, end, now.size}));
     range = unkept.erase(range);
     if (first < start) unkept[start] = first;
     if (end < last) unkept[last] = end;
@@ -61,19 +66,22 @@ void UndoLog::note_overwriting(const Place& place, std::uint64_t start, std::uin
 
 // The job goes on without what cannot be kept, as on a full disk. Few resumes need it, and those
 // are refused.
-void UndoLog::keep_bytes(const Place& place, std::uint64_t start, std::uint64_t end) {
+void UndoLog::keep_bytes(const std::string& file, const Place& place, std::uint64_t start,
+                         std::uint64_t end) {
   if (start >= end) return;
   const std::string& name =
       kept_bytes_.try_emplace(place.book->identity(), new_kept_name()).first->second;
   const Descriptor kept = create_unseen(place.book->file(name));
   const auto offset = static_cast<std::uint64_t>(::lseek(kept.get(), 0, SEEK_END));
-  const bool has_failed = copy_range(open_unseen(place.path), start, kept, offset, end - start) < 0;
+  const bool has_failed =
+      copy_range(open_despite_mode(file, O_RDONLY), start, kept, offset, end - start) < 0;
   if (has_failed) checked(::ftruncate(kept.get(), offset), place.book->file(name));
   place.book->add({.kind = kBytes,
                    .path = place.path,
                    .offset = start,
                    .size = ::lseek(kept.get(), 0, SEEK_END) - offset,
                    .number = offset,
+                   .text = std::to_string(identity_of(file)),
                    .kept = name,
                    .is_forgotten = has_failed});
 }
@@ -98,7 +106,7 @@ void UndoLog::note_loss_of_name(const Place& place) {
     }
     return book.add({.kind = kFolder, .path = place.path, .number = now.mode});
   }
-  const auto file = files_.find({book.identity(), now.inode});
+  const auto file = files_.find({book.identity(), identity_of(place.path, false)});
   if (file == files_.end() || !file->second.is_new) {
     note.kept = new_kept_name();
     note.is_forgotten = link_unseen(place.path, book.file(note.kept)) < 0 && errno != ENOENT;
@@ -132,8 +140,8 @@ void UndoLog::sync(const NotebookSet& books) {
 
 void UndoLog::note_changes_made() {
   for (const auto& [path, book] : std::exchange(created_, {})) {
-    if (const FileStatus now = status_of(path, false); now.exists())
-      files_[{book, now.inode}] = {.is_new = true};
+    if (const std::uint64_t identity = identity_of(path, false))
+      files_[{book, identity}] = {.is_new = true};
   }
 }
 

@@ -24,12 +24,14 @@ class UndoLog {
     bool is_new = false;
   };
 
-  void note_overwriting(const Place& place, std::uint64_t start, std::uint64_t end);
-  void keep_bytes(const Place& place, std::uint64_t start, std::uint64_t end);
+  void note_overwriting(const Change& change, const Place& place, std::uint64_t start,
+                        std::uint64_t end);
+  void keep_bytes(const std::string& file, const Place& place, std::uint64_t start,
+                  std::uint64_t end);
   void note_loss_of_name(const Place& place);
 
   Notebooks& books_;
-  std::map<std::pair<std::uint64_t, std::uint64_t>, File> files_;  // by notebook and inode
+  std::map<std::pair<std::uint64_t, std::uint64_t>, File> files_;  // by notebook and identity
   std::map<std::string, std::uint64_t> created_;     // in this batch, and its notebook
   std::map<std::uint64_t, std::string> kept_bytes_;  // the file of this batch, in each notebook
 };

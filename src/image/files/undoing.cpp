@@ -26,7 +26,7 @@ struct Step {
 };
 
 std::string name_aside(const Notebook& book, const fs::path& path, std::uint64_t offset = 0) {
-  create_directories_durably(book.aside());
+  create_private_folder(book.aside());
   return fmt::format("{}/{:.200}.{}{:06x}", book.aside(), path.filename().string(),
                      offset > 0 ? fmt::format("from-{}.", offset) : "", draw_identity() >> 32);
 }
@@ -95,7 +95,8 @@ class Undoer {
       set_aside(book, note.path, note.offset, note.size);
     }
     const std::string failure = "cannot put back " + note.path;
-    const Descriptor file(checked(::open(note.path.c_str(), O_WRONLY | O_CLOEXEC), failure));
+    const Descriptor file = open_to_write(note.path);
+    checked(file.get(), failure);
     checked(note.kind == kSize ? ::ftruncate(file.get(), note.size)
                                : copy_range(open_unseen(book.file(note.kept)), note.number, file,
                                             note.offset, note.size),
@@ -131,6 +132,18 @@ void require_possible(const std::vector<Step>& steps) {
       named, consent_in(*book)));
 }
 
+// One rank may have noted a write just as another renamed the file.
+Note under_present_name(Note note, const std::vector<Step>& steps) {
+  const auto is_it = [&](const std::string& path) { return note.is_of_file(identity_of(path)); };
+  if (!note.is_of_content() || note.text.empty() || is_it(note.path)) return note;
+  for (const auto& [other, book, file] : steps) {
+    if (other.path != note.path || (other.kind != kMoved && other.kind != kName)) continue;
+    const std::string name = other.kind == kMoved ? other.text : book->file(other.kept);
+    if (is_it(name)) return note.path = name, note;
+  }
+  return note;
+}
+
 void strike_out_from(const std::string& path, std::uint64_t place) {
   const Descriptor file = open_unseen(path, O_WRONLY);
   if (place >= status_of(path).size) return;
@@ -148,6 +161,10 @@ void set_aside(const Notebook& book, const std::string& path, std::uint64_t offs
           "cannot write " + name);
   sync_path(name);
   sync_path(book.aside());
+}
+
+void move_aside(const Notebook& book, const std::string& path) {
+  move_durably(path, name_aside(book, path));
 }
 
 void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_abandoned) {
@@ -174,7 +191,7 @@ void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_aba
   });
   Undoer undoer;
   for (const auto& [note, book, file] : steps) {
-    if (!note.is_forgotten) undoer.take(note, *book);
+    if (!note.is_forgotten) undoer.take(under_present_name(note, steps), *book);
     strike_out_from(file, note.place_in_file);
     if (!S_ISDIR(status_of(note.path, false).mode) && note.kind != kAbsent) continue;
     if (note.kind == kName || !std::ranges::all_of(books, is_in_place)) return;

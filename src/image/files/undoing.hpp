@@ -14,4 +14,6 @@ void take_back(NotebookSet books, const std::function<bool(const Note&)>& is_aba
 void set_aside(const Notebook& book, const std::string& path, std::uint64_t offset,
                std::uint64_t size);
 
+void move_aside(const Notebook& book, const std::string& path);
+
 }  // namespace polder::image

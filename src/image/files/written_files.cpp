@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "image/files/undoing.hpp"
 #include "polder/error.hpp"
@@ -21,7 +22,7 @@ constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
 
-// Only an empty file that is newer than this is the user's answer.
+// Only a file that has come after this is the user's answer.
 std::string mark_of_refusal(const Place& place) {
   return place.book->file(fmt::format("{:016x}.missed", short_digest(place.path)));
 }
@@ -54,14 +55,21 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   if (outcome.result < 0 || change.kind == kCommand) return;
   folders_[change.kind == kMakeFolder ? change.path : folder_of(change.path)] = outcome.stamp;
   if (change.is_of_content()) note_content(files_[change.path], change, outcome);
+  if (change.kind == kSetMode && has(change.path))
+    files_[change.path].last.after.mode = S_IFREG | change.number;
+  removed_.erase(change.kind == kRename ? change.text : change.path);
+  const bool moves = change.kind == kRename && change.path != change.text;
   if (change.kind == kRemove) forget(change.path);
-  if (change.kind == kRename && change.path != change.text)
-    rename(change.path, change.text, outcome.stamp);
+  if (moves) rename(change.path, change.text, outcome.stamp);
+  if (change.kind == kRemove || moves) removed_[change.path] = outcome.stamp;
 }
 
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
   file.last = outcome;
   file.is_open = true;
+  file.surveyed.reset();
+  file.others_version.reset();
+  if (change.empties()) file.is_partial = false;
   if (outcome.after.size == 0 && !file.copy) file.copy.emplace();
   // No copy has what was written under another name, as through a link.
   const std::string other =
@@ -125,6 +133,73 @@ void WrittenFiles::rename(const std::string& from, const std::string& to, const 
     folders_[renamed(folder, from, to)] = is_within(folder, from) ? stamp : last;
 }
 
+FileStatus WrittenFiles::last_status(const std::string& path) const {
+  if (!has(path)) refuse_lost(path);
+  return files_.at(path).last.after;
+}
+
+void WrittenFiles::survey() {
+  std::uint64_t kept_bytes = 0;
+  for (auto& [path, file] : files_) {
+    if (!(file.is_here || file.was_written_here) || !(file.copy || file.is_open)) continue;
+    const FileStatus now = status_unseen(path);
+    if (std::exchange(file.surveyed, now) != now && file.copy) {
+      const std::string_view copy = file.copy->bytes();
+      const bool has_room =
+          now.size <= kMostBytesAtFirstClosing && kept_bytes + now.size <= kMostClosedBytes;
+      std::string bytes;
+      if (has_room || now.size == copy.size())
+        bytes = read_at(open_despite_mode(path, O_RDONLY | O_NONBLOCK), 0, now.size);
+      file.is_partial = now.exists() && (now.size != copy.size() || bytes != copy);
+      file.others_version.reset();
+      if (file.is_partial && has_room && bytes.size() == now.size)
+        file.others_version = std::move(bytes);
+    }
+    if (file.others_version) kept_bytes += file.others_version->size();
+  }
+}
+
+void WrittenFiles::restore() {
+  if (!books_.are_kept()) return;
+  repeat_removals();
+  bring_folders();
+  for (auto& [path, file] : files_) mend_snapshot(path, file);
+}
+
+// Other ranks may read the file, although this one never looks at it again.
+void WrittenFiles::mend_snapshot(const std::string& path, File& file) {
+  const FileStatus now = status_unseen(path);
+  if (!now.exists()) return;
+  const Place place = books_.find(real_path(path));
+  if (!place.all.contains(file.last.stamp.notebook)) return;
+  if (books_.has_had(place.path, file.last.stamp)) {
+    file.was_written_here = now.size >= file.last.after.size;
+  } else if (!bring(path)) {
+    refuse_lost(path);
+  }
+}
+
+// The last name first, since a folder must be empty.
+void WrittenFiles::repeat_removals() {
+  NotebookSet noted;
+  for (const auto& [path, stamp] : std::views::reverse(removed_)) {
+    const Place found = books_.find(real_path(path, false));
+    // The notes may lie above the folder that this host has mounted.
+    if (stamp.depth > found.folders_on_mount || books_.has_had(found.path, stamp)) continue;
+    const auto now = stat_unseen(found.path, false);
+    if (!now && !found.book) continue;
+    const Place place = books_.open(found.path);
+    if (now && S_ISDIR(now->st_mode)) {
+      ::rmdir(place.path.c_str());
+    } else if (now && !is_made_by_another_rank(place)) {
+      move_aside(*place.book, place.path);
+    }
+    place.book->add({.kind = Note::Kind::kHas, .path = place.path, .since = stamp.moment});
+    noted.emplace(place.book->identity(), place.book);
+  }
+  for (const auto& [identity, book] : noted) book->sync();
+}
+
 void WrittenFiles::bring_folders() {
   std::error_code shows_at_the_next_write;
   for (auto [folder, stamp] : folders_) {
@@ -159,28 +234,53 @@ bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& fi
 }
 
 // As refuse_lost asks for. It may have what was written after the save, if that is to be replayed.
-bool WrittenFiles::is_users_copy(const Place& place, const File& file) const {
-  const FileStatus now = status_of(place.path);
+// Any newer file could pass for such a one, so it must have been copied here after the refusal,
+// with a time from before it.
+bool WrittenFiles::is_users_copy(const Place& place, const File& file, bool has_copy) const {
+  const FileStatus now = status_unseen(place.path);
   const FileStatus& then = file.last.after;
-  if (now.exists() && !file.copy && was_given_to_another_rank(place)) return true;
-  if (!now.exists() || now.changed_ns < then.changed_ns) return false;
-  if (now.size < then.size) {
-    const FileStatus refusal = status_of(mark_of_refusal(place));
-    return now.size == 0 && !file.copy && refusal.exists() && now.changed_ns >= refusal.changed_ns;
-  }
-  if (now.changed_ns == then.changed_ns && now.size == then.size) return true;
-  return !file.copy && (now.size == then.size || !books_.has_forked_since(file.last.stamp));
+  if (!now.exists()) return false;
+  const auto equals = [&](const FileStatus& known) {
+    return now.changed_ns == known.changed_ns && now.size == known.size;
+  };
+  if (equals(file.surveyed.value_or(then))) return true;
+  if (has_copy) return false;
+  if (was_given_to_another_rank(place)) return true;
+  const FileStatus refusal = status_unseen(mark_of_refusal(place));
+  if (!refusal.exists() || now.changed_ns < then.changed_ns) return false;
+  if (now.size == 0 && now.changed_ns >= refusal.changed_ns) return true;
+  const timespec came = stat_unseen(place.path).value().st_ctim;
+  return now.size >= then.size && now.changed_ns < refusal.changed_ns &&
+         came.tv_sec * 1'000'000'000 + came.tv_nsec >= refusal.changed_ns &&
+         (now.size == then.size || !books_.has_forked_since(file.last.stamp));
 }
 
-void WrittenFiles::put_copy(const std::string& path, const File& file) {
+// No save has seen what other ranks wrote after it, and their replays will not write that again.
+std::optional<std::string_view> WrittenFiles::whole_copy(const Place& place,
+                                                         const File& file) const {
+  const auto is_later_write = [&](const Note& note) {
+    return note.is_of_content() && note.path == place.path &&
+           note.moment.of_job >= books_.job_save_at_start();
+  };
+  if (!file.copy || (place.all.contains(file.last.stamp.notebook) &&
+                     books_.has_had(place.path, file.last.stamp) &&
+                     std::ranges::any_of(place.book->of_others(), is_later_write)))
+    return std::nullopt;
+  if (file.is_partial) return file.others_version;
+  return file.copy->bytes();
+}
+
+void WrittenFiles::put_copy(const std::string& path, const File& file, std::string_view bytes) {
   const Place place = books_.open(real_path(path));
   undo_.note_before({kCreate, path}, place);
   undo_.note_before({kResize, path}, place);
   undo_.sync(place.all);
   const mode_t mode = file.last.after.mode & ACCESSPERMS;
   std::filesystem::create_directories(folder_of(place.path));
-  const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
-  if (!out || write_at(out, 0, file.copy.value().bytes()) < 0) checked(-1, "cannot write " + path);
+  Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  if (!out && errno == EACCES) out = open_despite_mode(path, O_WRONLY | O_TRUNC);
+  if (out) ::fchmod(out.get(), mode);
+  if (!out || write_at(out, 0, bytes) < 0) checked(-1, "cannot write " + path);
   sync_path(path);
   sync_path(folder_of(place.path));
   undo_.note_changes_made();
@@ -191,6 +291,7 @@ bool WrittenFiles::bring(const std::string& path) {
   const auto found = files_.find(path);
   if (found == files_.end() || found->second.is_here || !books_.are_kept()) return true;
   File& file = found->second;
+  if (file.surveyed && !file.surveyed->exists() && !file.is_open) return true;  // others took it
   const std::string real = real_path(path);
   const bool was_here = books_.has_had(real, file.last.stamp);
   if (was_here && is_as_the_job_left_it(path, file)) return file.is_here = true;
@@ -207,13 +308,14 @@ bool WrittenFiles::bring(const std::string& path) {
     }
   };
   require_no_namesake();
-  if (is_users_copy(place, file)) {
+  const std::optional<std::string_view> copy = whole_copy(place, file);
+  if (is_users_copy(place, file, copy.has_value())) {
     require_no_namesake();  // another rank may have brought its own meanwhile
     place.book->add({Note::Kind::kGiven, real});
   } else {
-    if (!file.copy) return false;
+    if (!copy) return false;
     if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
-    put_copy(path, file);
+    put_copy(path, file, *copy);
     require_no_namesake();
   }
   place.book->set_has(real, file.last.stamp.moment, true);
@@ -234,7 +336,7 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
 }
 
 void WrittenFiles::refuse_lost(const std::string& path) const {
-  if (books_.are_kept()) create_unseen(mark_of_refusal(books_.open(real_path(path))));
+  if (books_.are_kept()) create_unseen(mark_of_refusal(books_.open(real_path(path))), O_TRUNC);
   throw UsageError(
       fmt::format("the program goes on with {}, but this machine lacks the {} bytes that it had, "
                   "and the save holds no copy. Copy the file here with its time stamp (cp -p), or "

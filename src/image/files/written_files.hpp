@@ -21,21 +21,29 @@ class WrittenFiles {
   void note(const Change& change, const Outcome& outcome);
   void note_size(const std::string& path, std::uint64_t size);  // which may show other writers
   void note_closed(const std::string& path);
+  void forget(const std::string& path);  // which is no longer the name of what the rank wrote
+  // For a save: finds out what others have made of the files.
+  void survey();
 
-  // In a new process: makes the folders that the rank had written in, if this is another disk.
-  void bring_folders();
+  // In a new process. Another disk gets the rank's folders, and loses what the rank has removed.
+  // One that has gone back to a snapshot gets its files.
+  void restore();
   // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
   // written. False if there is no copy either.
   bool bring(const std::string& path);
   // The same for a file or all in a folder. Those that stay away are noted under their new names.
   void bring_to_rename(const std::string& from, const std::string& to);
   void note_here(const std::string& path) { files_[path].is_here = true; }
-  FileStatus last_status(const std::string& path) const { return files_.at(path).last.after; }
+  FileStatus last_status(const std::string& path) const;
 
   // Throws UsageError.
   [[noreturn]] void refuse_lost(const std::string& path) const;
 
   POLDER_FIELDS(files_, folders_, names_, closed_bytes_)
+  void fields_since_0_4(auto& archive) {
+    archive(removed_);
+    for (auto& [path, file] : files_) archive(file.surveyed, file.is_partial, file.others_version);
+  }
 
  private:
   struct File {
@@ -45,22 +53,32 @@ class WrittenFiles {
     int closings = 0;                 // since it was emptied
     std::uint64_t counted_bytes = 0;  // in closed_bytes_
     bool is_here = false;             // as this process has made sure
+    bool was_written_here = false;    // as it has found at its start
     POLDER_FIELDS(last, copy, is_open, closings, counted_bytes)
+
+    // What a save found. Replays differ in that, so it must not move the image's memory.
+    std::optional<FileStatus> surveyed;         // since the rank's last change
+    bool is_partial = false;                    // `copy` lacks what others have written
+    std::optional<std::string> others_version;  // in its place, if that is small
   };
 
   void note_content(File& file, const Change& change, const Outcome& outcome);
   void drop_copy(File& file);
-  void forget(const std::string& path);
+  void bring_folders();
+  void repeat_removals();
+  void mend_snapshot(const std::string& path, File& file);
   void rename(const std::string& from, const std::string& to, const Stamp& stamp);
   bool is_as_the_job_left_it(const std::string& path, const File& file);
-  bool is_users_copy(const Place& place, const File& file) const;
-  void put_copy(const std::string& path, const File& file);
+  bool is_users_copy(const Place& place, const File& file, bool has_copy) const;
+  std::optional<std::string_view> whole_copy(const Place& place, const File& file) const;
+  void put_copy(const std::string& path, const File& file, std::string_view bytes);
 
   AddressSpace& memory_;
   Notebooks& books_;
   UndoLog& undo_;
   std::map<std::string, File> files_;
   std::map<std::string, Stamp> folders_;        // with that of the last change in each
+  std::map<std::string, Stamp> removed_;        // or renamed, and not made again
   std::map<std::uint64_t, std::string> names_;  // by which each real file was last written
   std::uint64_t closed_bytes_ = 0;
 };

@@ -23,9 +23,22 @@ Nanoseconds Clocks::read_afresh(clockid_t clock) {
 }
 
 Nanoseconds Clocks::read(clockid_t clock) {
-  if (log_.is_replaying()) leads_.erase(clock);
-  const Nanoseconds now = log_.get(ObservedLog::Topic::kClock, [&] { return read_afresh(clock); });
-  return last_readings_[clock] = now;
+  const Nanoseconds now = log_.get({ObservedLog::Topic::kClock, std::max(clock, -1)},
+                                   [&] { return read_afresh(clock); });
+  last_readings_[clock] = now;
+  if (log_.is_replaying()) {
+    leads_.erase(clock);
+    read_afresh(clock);
+  }
+  return now;
+}
+
+void Clocks::prepare_save() {
+  for (auto& [clock, reading] : last_readings_) reading = read_afresh(clock);
+}
+
+void Clocks::restore() {
+  for (const auto& [clock, reading] : last_readings_) read_afresh(clock);
 }
 
 timespec Clocks::time_until(clockid_t clock, const timespec& moment) {

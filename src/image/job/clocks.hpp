@@ -13,7 +13,8 @@ using Nanoseconds = std::chrono::nanoseconds;
 timespec to_timespec(Nanoseconds time);
 timeval to_timeval(Nanoseconds time);
 
-// All but the time of day go on in a new process from their last reading, whatever its host's say.
+// All but the time of day go on in a new process from where its save or its replay leaves them,
+// whatever its host's say.
 class Clocks {
  public:
   explicit Clocks(ObservedLog& log) : log_(log) {}
@@ -21,6 +22,9 @@ class Clocks {
   Nanoseconds read(clockid_t clock);
   // How long it is until then. This is not observed, so the program must not learn it.
   timespec time_until(clockid_t clock, const timespec& moment);
+
+  void prepare_save();
+  void restore();
 
   POLDER_FIELDS(last_readings_)
 

@@ -13,7 +13,13 @@ namespace polder::image {
 namespace {
 
 // Rises with any change to the saved fields, the observed values or the gate.
-constexpr std::string_view kFormat = "image-2\n";
+constexpr std::string_view kFormat = "image-3\n";
+constexpr std::string_view kFormatOf04 = "image-1\n";
+
+// The dynamic loader leaves readings of the processor's clock on the stack, and what it found on
+// this host. A program may send them, in the unused part of a buffer.
+constexpr std::size_t kStackBytesOfLoader = std::size_t{256} << 10;
+constexpr std::size_t kRedZoneBytes = 128;
 
 // How long a rank that fails lets the others print, should they be slow to come to the boundary.
 constexpr std::chrono::seconds kPatienceAtFailure{10};
@@ -62,23 +68,30 @@ void Host::run() try {
 }
 
 std::string Host::save() {
-  files_.prepare_save();
+  disk_.prepare_save(core::last_observed(worker_).has_value());
   books_.note_save();
-  disk_.note_save();
+  process_calls_.prepare_save();
   Encoder out;
   out.frame.header = kFormat;
-  out(threads_.stop_all(), *this);
+  out(threads_.stop_all());
+  all_fields(out);
   return std::move(out.frame.header);
 }
 
 std::vector<ThreadState> Host::restore(const std::string& saved) {
-  if (!saved.starts_with(kFormat)) {
+  if (!saved.starts_with(kFormat) && !saved.starts_with(kFormatOf04)) {
     throw UsageError(
         "another release of Polder has saved this program's memory. Finish the job with that "
         "release, or use --start-over");
   }
   std::vector<ThreadState> threads;
-  Decoder(std::string_view(saved).substr(kFormat.size()), {})(threads, *this);
+  Decoder in(std::string_view(saved).substr(kFormat.size()), {});
+  in(threads);
+  if (saved.starts_with(kFormat)) {
+    all_fields(in);
+  } else {
+    fields_of_0_4(in, [&] { files_.read_save_of_0_4(in); });
+  }
   code_.require_unchanged();
   if (uses_avx2_ && !has_avx2_and_fma()) {
     throw UsageError(
@@ -98,6 +111,9 @@ long Host::serve(const SystemCall& call) try {
       if (const std::optional<long> result = try_to_serve(call)) return *result;
     } catch (const CallFails& failure) {
       return -failure.error;
+    } catch (const NotItsTurn&) {
+      let_threads_go_on();
+      continue;
     } catch (const NeedsBoundary&) {
       activity_ = kRuns | kIsBusy;
       if (streams_.has_much_output()) activity_ |= kNeedsJob;
@@ -134,6 +150,8 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
   using enum gate::Request;
   switch (request) {
     case kStart:
+      std::fill_n(at(threads_.callers_stack() - kRedZoneBytes - kStackBytesOfLoader),
+                  kStackBytesOfLoader, 0);
       log_.start();
       pacing_.attach(argument);
       pacing_.board() = {job_.rank(), job_.ranks()};
@@ -145,8 +163,14 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       return 0;
     case kFail:
       return fail_after_output(at(argument));
-    case kCommand:
-      return disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
+    case kCommand: {
+      // Or whichever thread makes the next call would pass that boundary.
+      if (rounds_.any(kHolds) && log_.orders_threads()) throw NeedsBoundary{};
+      const long status =
+          disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
+      mapped_.catch_up();
+      return status;
+    }
     case kCompare:
       return log_.get(ObservedLog::Topic::kPace, [pair = at<gate::Comparison>(argument)] {
         return *pair->value > pair->limit;
@@ -156,6 +180,10 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
 }
 
 std::optional<long> Host::exchange(gate::Exchange& exchange) {
+  if (!exchange.is_sent) {
+    log_.take_turn(gate::kSystemCall);
+    await_threads();
+  }
   activity_ = kRuns | kIsBusy;
   if (exchange.talks_on) activity_ |= kTalksOn;
   if (!exchange.is_sent) {
@@ -182,6 +210,7 @@ std::optional<long> Host::exchange(gate::Exchange& exchange) {
     fail(fmt::format("deadlock: {} waits for a message, but every rank waits or has exited",
                      exchange.waiting_call));
   }
+  mapped_.catch_up();
   exchange.arrived = arrived_.bytes().data();
   exchange.arrived_size = size;
   return 0;
@@ -189,6 +218,8 @@ std::optional<long> Host::exchange(gate::Exchange& exchange) {
 
 std::nullopt_t Host::exit(int status) {
   if (status != 0 && !has_finalized_) return fail_after_output(describe_exit(status));
+  log_.take_turn(SYS_exit_group);
+  await_threads();
   exit_status_ = status;
   streams_.end_last_line();
   if (!disk_.holds_changes()) disk_.finish();
@@ -230,11 +261,24 @@ void Host::report_crash(int signal, Address instruction) {
              signal == SIGILL ? ". The code may be for another processor than this machine's" : "");
 }
 
+void Host::let_threads_go_on() {
+  static constexpr std::chrono::milliseconds kWhile{1};
+  log_.note_wait(threads_.caller().id, kWhile);
+  threads_.sleep([] { return std::this_thread::sleep_for(kWhile), 0; });
+}
+
+void Host::await_threads() {
+  while (log_.awaits_threads()) let_threads_go_on();
+}
+
 void Host::pass_boundary() {
+  await_threads();
+  disk_.end_superstep();
+  const bool leaves_traces = disk_.holds_changes() && !log_.is_of_0_4();
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
   log_.close(rounds_.step());
   if (disk_.holds_changes()) {
-    disk_.leave_traces(rounds_.step());
+    if (leaves_traces) disk_.leave_traces(rounds_.step());
     std::optional<Receipt> earlier;
     if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
     if (!earlier) worker_.await_causes();

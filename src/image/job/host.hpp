@@ -16,11 +16,20 @@ class Host {
 
   [[noreturn]] void run();
 
-  POLDER_FIELDS(memory_, code_, streams_, books_, disk_, files_, process_calls_, rounds_, pacing_,
-                arrived_, may_have_mail_, receipt_, uses_avx2_, has_finalized_, failing_boundaries_,
-                exit_status_)
-
  private:
+  // Those that release 0.4.0 saved come first. It had other fields for the open files.
+  void fields_of_0_4(auto& archive, const auto& open_files) {
+    archive(memory_, code_, streams_, books_, disk_);
+    open_files();
+    archive(process_calls_, rounds_, pacing_, arrived_, may_have_mail_, receipt_, uses_avx2_,
+            has_finalized_, failing_boundaries_, exit_status_);
+  }
+  void all_fields(auto& archive) {
+    fields_of_0_4(archive, [&] { archive(files_); });
+    disk_.fields_since_0_4(archive);
+    archive(mapped_);
+  }
+
   std::string save();
   std::vector<ThreadState> restore(const std::string& saved);
 
@@ -33,6 +42,8 @@ class Host {
   [[noreturn]] void fail(const std::string& message);
   void report_crash(int signal, Address instruction);
 
+  void let_threads_go_on();
+  void await_threads();
   void pass_boundary();
   void begin_superstep();
 
@@ -46,9 +57,10 @@ class Host {
   StandardStreams streams_{log_, job_.rank()};
   Notebooks books_{job_, [this] { return Moment{worker_.saves().superstep, rounds_.of_pod()}; }};
   FileSystem disk_{log_, memory_, books_};
-  Descriptors files_{disk_, streams_, log_, memory_};
+  MappedFiles mapped_{memory_, disk_, log_};
+  Descriptors files_{disk_, mapped_, streams_, log_, memory_};
   FileCalls file_calls_{files_, disk_, program_.path};
-  ProcessCalls process_calls_{memory_, code_, threads_, files_, log_};
+  ProcessCalls process_calls_{memory_, code_, threads_, files_, mapped_, log_};
   Rounds rounds_{job_, [this] { return streams_.take_lines(); }};
   Pacing pacing_;
 

@@ -10,6 +10,8 @@
 #include <sys/times.h>
 #include <sys/utsname.h>
 
+#include "model/snapshot.hpp"
+
 namespace polder::image {
 namespace {
 
@@ -43,26 +45,32 @@ std::optional<long> ProcessCalls::serve(const SystemCall& call) {
   return std::nullopt;
 }
 
-// A file's bytes are copied in, so the image needs no library on the machines that it comes to.
 long ProcessCalls::map(const SystemCall& call) {
   const std::size_t size = call[1];
   const int protection = call.integer(2);
   const int flags = call.integer(3);
+  if ((flags & MAP_FIXED) != 0) mapped_.forget(call[0], size);
   if ((flags & MAP_ANONYMOUS) != 0) return memory_.map(call[0], size, protection, flags);
-  const OpenFile& file = files_[call.integer(4)];
-  if ((flags & MAP_SHARED) != 0 && file.writes()) {
+  const OpenFile& opened = files_[call.integer(4)];
+  FileNode& file = files_.node_of(opened);
+  const bool is_shared = (flags & MAP_SHARED) != 0;
+  if (is_shared && opened.writes()) {
     throw UsageError("the program maps " + file.path +
                      " with MAP_SHARED, and a replay could not hold back what it stores there. Use "
                      "write(), or MAP_PRIVATE");
   }
+  if (!opened.reads() || (is_shared && (protection & PROT_WRITE) != 0)) return -EACCES;
   const long address = memory_.map(call[0], size, PROT_READ | PROT_WRITE, flags);
   if (address < 0) return address;
   if (const long read = files_.read(call.integer(4), {at(address), size}, call[5]); read < 0) {
     memory_.unmap(address, size);
-    return read;
+    return read == -EISDIR ? -ENODEV : read;
   }
   memory_.protect(address, size, protection);
   if ((protection & PROT_EXEC) != 0) code_.note(file.path, address, size, call[5]);
+  // Only the dynamic loader gives that flag. The C library shares tables that never change.
+  if ((flags & MAP_DENYWRITE) == 0 && !file.path.starts_with("/usr/lib"))
+    mapped_.add(address, size, file, call[5], is_shared);
   return address;
 }
 
@@ -71,16 +79,20 @@ std::optional<long> ProcessCalls::serve_memory(const SystemCall& call) {
     case SYS_mmap:
       return map(call);
     case SYS_munmap:
+      if (call[0] % kPageBytes == 0) mapped_.forget(call[0], call[1]);
       return memory_.unmap(call[0], call[1]);
     case SYS_mprotect:
       return memory_.protect(call[0], call[1], call.integer(2));
     case SYS_mremap:
-      return call.integer(3) == MREMAP_MAYMOVE ? memory_.resize(call[0], call[1], call[2])
+      return call.integer(3) == MREMAP_MAYMOVE ? mapped_.resize(call[0], call[1], call[2])
                                                : -ENOMEM;
     case SYS_brk:
       return memory_.move_break(call[0]);
     case SYS_madvise:  // MADV_FREE would zero pages at a time of the kernel's choosing
-      if (call.integer(2) == MADV_DONTNEED || call.integer(2) == MADV_HUGEPAGE) pass_on(call);
+      if (call.integer(2) == MADV_DONTNEED || call.integer(2) == MADV_HUGEPAGE) {
+        if (pass_on(call) == 0 && call.integer(2) == MADV_DONTNEED)
+          mapped_.read_again(call[0], call[1]);
+      }
       return 0;
     default:
       return std::nullopt;
@@ -110,6 +122,7 @@ std::optional<long> ProcessCalls::serve_threads(const SystemCall& call) {
       return threads_.sleep([&] { return pass_on(call); });
     case SYS_clone:
       has_had_threads_ = true;
+      log_.note_threads();
       return threads_.clone(call);
     case SYS_exit:
       threads_.end_caller();
@@ -176,7 +189,7 @@ std::optional<long> ProcessCalls::serve_time(const SystemCall& call) {
 // A call that only fills `size` bytes at one of its arguments.
 long ProcessCalls::observe(const SystemCall& call, std::size_t place, std::size_t size) {
   char* const out = call.pointer(place);
-  const auto [result, bytes] = log_.get(kHost, [&] {
+  const auto [result, bytes] = log_.get({kHost, call.number, size}, [&] {
     const long result = pass_on(call);
     return std::pair(result, out != nullptr ? std::string(out, size) : "");
   });
@@ -187,15 +200,15 @@ long ProcessCalls::observe(const SystemCall& call, std::size_t place, std::size_
 std::optional<long> ProcessCalls::serve_process(const SystemCall& call) {
   switch (call.number) {
     case SYS_getpid:
-      if (!process_id_) process_id_ = log_.get(kHost, ::getpid);
+      if (!process_id_) process_id_ = log_.get({kHost, call.number}, ::getpid);
       return process_id_;
     case SYS_getppid:
-      return log_.get(kHost, ::getppid);
+      return log_.get({kHost, call.number}, ::getppid);
     case SYS_getuid:
     case SYS_geteuid:
     case SYS_getgid:
     case SYS_getegid:
-      return log_.get(kHost, [&] { return pass_on(call); });
+      return log_.get({kHost, call.number}, [&] { return pass_on(call); });
     case SYS_uname:
       return observe(call, 0, sizeof(utsname));
     case SYS_sysinfo:
@@ -245,7 +258,9 @@ std::optional<long> ProcessCalls::serve_process(const SystemCall& call) {
   }
 }
 
-void ProcessCalls::restore() const {
+void ProcessCalls::restore() {
+  clocks_.restore();
+  if (has_had_threads_) log_.note_threads();
   if (file_mask_) ::umask(*file_mask_);
 }
 

@@ -11,12 +11,19 @@ namespace polder::image {
 class ProcessCalls {
  public:
   ProcessCalls(AddressSpace& memory, CodeFiles& code, Threads& threads, Descriptors& files,
-               ObservedLog& log)
-      : memory_(memory), code_(code), threads_(threads), files_(files), log_(log), clocks_(log) {}
+               MappedFiles& mapped, ObservedLog& log)
+      : memory_(memory),
+        code_(code),
+        threads_(threads),
+        files_(files),
+        mapped_(mapped),
+        log_(log),
+        clocks_(log) {}
 
   // None if it is no such call.
   std::optional<long> serve(const SystemCall& call);
-  void restore() const;
+  void prepare_save() { clocks_.prepare_save(); }
+  void restore();
   void begin_superstep() { slept_ = {}; }
 
   POLDER_FIELDS(clocks_, process_id_, file_mask_, has_passed_for_sleep_, has_had_threads_)
@@ -35,6 +42,7 @@ class ProcessCalls {
   CodeFiles& code_;
   Threads& threads_;
   Descriptors& files_;
+  MappedFiles& mapped_;
   ObservedLog& log_;
   Clocks clocks_;
   std::optional<int> process_id_;  // of the first process that was asked

@@ -25,6 +25,17 @@ void add_page(std::vector<core::Bytes>& runs, const std::byte* page) {
 
 }  // namespace
 
+AddressSpace::Opening::Opening(AddressSpace& memory, Address begin, Address end) : memory_(memory) {
+  for (auto next = std::prev(memory.mappings_.upper_bound(begin));
+       next != memory.mappings_.end() && next->first < end; ++next) {
+    const auto& [start, mapping] = *next;
+    if ((mapping.protection & kReadWrite) == kReadWrite) continue;
+    checked(::mprotect(at(start), mapping.end - start, mapping.protection | kReadWrite),
+            "mprotect");
+    memory.opened_.push_back(start);
+  }
+}
+
 Address AddressSpace::find_gap(std::size_t size) const {
   Address gap = gate::kImageBegin;
   for (auto next = mappings_.lower_bound(gap); next != mappings_.end(); ++next) {
@@ -105,7 +116,11 @@ long AddressSpace::resize(Address address, std::size_t size, std::size_t new_siz
   const long moved = map(0, new_size, protection, 0);
   if (moved < 0) return moved;
   // Not by mremap, which fails or not as the kernel happens to have merged the mappings.
-  std::copy_n(at(address), size, at(moved));
+  {
+    const Opening from(*this, address, address + size);
+    const Opening to(*this, moved, moved + size);
+    std::copy_n(at(address), size, at(moved));
+  }
   unmap(address, size);
   return moved;
 }

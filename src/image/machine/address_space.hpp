@@ -21,6 +21,17 @@ T* at(Address address) {
 // Calls that return `long` answer as Linux does: with an error's negative number, if they fail.
 class AddressSpace {
  public:
+  // While it lives, the host can read and write these addresses, whatever the program may.
+  class Opening {
+   public:
+    Opening(AddressSpace& memory, Address begin, Address end);
+    Opening(const Opening&) = delete;
+    ~Opening() { memory_.apply_protections(); }
+
+   private:
+    AddressSpace& memory_;
+  };
+
   // Fresh zeros. Of the flags of mmap, only those that fix the address and MAP_NORESERVE count.
   long map(Address address, std::size_t size, int protection, int flags);
   long unmap(Address address, std::size_t size);

@@ -57,6 +57,7 @@ class Threads {
   // These are for the handler of a system call.
   ThreadState& caller() { return caller_->state; }
   bool is_main_calling() const { return caller_ == &threads_.front(); }
+  Address callers_stack() const { return caller_->stopped_at.load()->uc_mcontext.gregs[REG_RSP]; }
   long clone(const SystemCall& call);
   [[noreturn]] void end_caller();
   long sleep(const std::function<long()>& wait);  // lets other threads into the host meanwhile

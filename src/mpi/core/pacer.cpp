@@ -1,6 +1,7 @@
 #include "mpi/core/pacer.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "mpi/core/host.hpp"
@@ -13,8 +14,8 @@ constexpr unsigned kMostCountToJudge = 256;
 constexpr std::size_t kMostHistories = 4096;
 constexpr int kBitsOfEvent = 8;
 
-// The readings differ in a replay. They must not linger in a register or on the stack, from where a
-// program might send them as padding.
+// The readings differ in a replay. They must not linger in a register, on the stack or in freed
+// memory, from where a program might send them as padding.
 void subtract_from_now(std::uint64_t& cycles) {
   asm volatile(
       "rdtsc; shl $32, %%rdx; or %%rdx, %%rax; sub %0, %%rax; mov %%rax, %0;"
@@ -36,7 +37,10 @@ bool Pacer::is_long_work_next() const {
 }
 
 void Pacer::begin_work() {
-  if (work_after_.size() > kMostHistories) work_after_.clear();
+  if (work_after_.size() > kMostHistories) {
+    for (auto& [history, work] : work_after_) ::explicit_bzero(&work.cycles, sizeof work.cycles);
+    work_after_.clear();
+  }
   under_way_ = &work_after_[history_];
   subtract_from_now(under_way_->cycles);  // doing that twice adds the time between
 }

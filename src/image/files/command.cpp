@@ -1,0 +1,179 @@
+#include "image/files/command.hpp"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "os/files/files.hpp"
+#include "polder/error.hpp"
+
+namespace polder::image {
+namespace {
+
+// A ticket has this while its command runs, and then the status after it.
+constexpr std::string_view kBegun = " ";
+constexpr int kAnswerDescriptor = 3;
+constexpr std::size_t kPipeBytes = 1 << 16;
+
+struct Pipe {
+  Pipe() {
+    std::array<int, 2> ends{};
+    checked(::pipe2(ends.data(), O_CLOEXEC), "pipe");
+    from = Descriptor(ends[0]);
+    to = Descriptor(ends[1]);
+  }
+
+  std::string read() const {
+    std::string bytes(kPipeBytes, '\0');
+    bytes.resize(std::max(TEMP_FAILURE_RETRY(::read(from.get(), bytes.data(), bytes.size())), 0L));
+    return bytes;
+  }
+
+  Descriptor from;
+  Descriptor to;
+};
+
+// The child has `given` under each of these numbers.
+pid_t spawn(std::vector<const char*> words, const Descriptor& given = {},
+            std::initializer_list<int> numbers = {}) {
+  words.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  for (const int number : numbers)
+    ::posix_spawn_file_actions_adddup2(&actions, given.get(), number);
+  pid_t child = 0;
+  const int error = ::posix_spawn(&child, words[0], &actions, nullptr,
+                                  const_cast<char* const*>(words.data()), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  errno = error;
+  return checked(error == 0 ? child : -1, "cannot start the program's command");
+}
+
+std::vector<const char*> shell_for(const std::string& folder, const std::string& line) {
+  return {"/bin/sh", "-c", R"(cd "$0" && exec sh -c "$1")", folder.c_str(), line.c_str()};
+}
+
+int status_at_end_of(pid_t child) {
+  int status = 0;
+  checked(::waitpid(child, &status, 0), "waitpid");
+  return status;
+}
+
+std::string suffix_of_background(int rank) { return fmt::format("-{}.ticket.background", rank); }
+
+// A command and all that it starts. Their output passes through here, since they would die of
+// writing to a worker's pipe that nobody reads any more.
+class Family {
+ public:
+  Family(const std::string& folder, const std::string& line) {
+    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+    shell_ = spawn(shell_for(folder, line), output_.to, {STDOUT_FILENO, STDERR_FILENO});
+    ::fcntl(output_.from.get(), F_SETFL, O_NONBLOCK);
+    std::signal(SIGPIPE, SIG_IGN);
+    sigset_t endings{};
+    ::sigaddset(&endings, SIGCHLD);
+    ::sigprocmask(SIG_BLOCK, &endings, nullptr);
+    endings_ = Descriptor(checked(::signalfd(-1, &endings, SFD_NONBLOCK), "signalfd"));
+  }
+
+  int await_shell() {
+    while (reap() && !status_) await_news();
+    return status_.value();
+  }
+  void await_all() {
+    while (reap()) await_news();
+  }
+
+  // Whether any is left.
+  bool reap() {
+    pid_t ended = 0;
+    for (int status = 0; (ended = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (ended == shell_) status_ = status;
+    }
+    const std::string text = output_.read();
+    std::fwrite(text.data(), 1, text.size(), stderr);
+    return ended == 0;
+  }
+
+ private:
+  void await_news() const {
+    std::array sources{pollfd{output_.from.get(), POLLIN}, pollfd{endings_.get(), POLLIN}};
+    ::poll(sources.data(), sources.size(), -1);
+    for (signalfd_siginfo ending{}; ::read(endings_.get(), &ending, sizeof ending) > 0;) {
+    }
+  }
+
+  Pipe output_;
+  Descriptor endings_;
+  pid_t shell_ = 0;
+  std::optional<int> status_;
+};
+
+}  // namespace
+
+std::string name_of_ticket(const Author& author) {
+  return fmt::format("{:016x}-{}-{}-{}.ticket", author.timeline, author.now().of_job,
+                     author.now().of_pod, author.rank);
+}
+
+long run_command(const Change& command) {
+  return status_at_end_of(spawn(shell_for(command.path, command.text)));
+}
+
+std::optional<long> run_command(const Change& command, const std::string& ticket) {
+  Pipe answer;
+  status_at_end_of(spawn(
+      {"/proc/self/exe", kMinderOption, ticket.c_str(), command.path.c_str(), command.text.c_str()},
+      std::exchange(answer.to, {}), {kAnswerDescriptor}));
+  const std::string text = answer.read();
+  return text.size() > kBegun.size() ? std::optional(std::stol(text)) : std::nullopt;
+}
+
+int mind_command(const std::string& ticket, const std::string& folder, const std::string& line) {
+  if (checked(::fork(), "fork") != 0) return 0;
+  ::setsid();
+  Descriptor answer(kAnswerDescriptor);
+  ::fcntl(answer.get(), F_SETFD, FD_CLOEXEC);
+  Descriptor file = open_unseen(ticket, O_RDWR | O_DSYNC);
+  ::flock(file.get(), LOCK_EX);
+  if (const std::string earlier = read_at(file, 0, kPipeBytes); !earlier.empty())
+    return ::write(answer.get(), earlier.data(), earlier.size()) < 0 ? 1 : 0;
+  checked(write_at(file, 0, kBegun), "cannot write " + ticket);
+
+  Family family(folder, line);
+  const std::string result = fmt::format("{}{}", kBegun, family.await_shell());
+  const std::string mark = ticket + ".background";
+  const Descriptor background =
+      family.reap() ? open_unseen(mark, O_RDWR | O_CREAT | O_DSYNC) : Descriptor();
+  if (::flock(background.get(), LOCK_EX) == 0) write_at(background, 0, line);
+  write_at(std::exchange(file, {}), 0, result);
+  const bool is_heard = ::write(answer.get(), result.data(), result.size()) > 0;
+  answer = {};
+  family.await_all();
+  ::syscall(SYS_unlink, mark.c_str());
+  return is_heard ? 0 : 1;
+}
+
+void require_no_command_cut_short(Notebooks& books) {
+  const std::shared_ptr<Notebook> home = books.home();
+  if (!home) return;
+  for (const std::filesystem::path& path : list_directory(home->file(""))) {
+    if (!path.native().ends_with(suffix_of_background(books.author().rank))) continue;
+    const Descriptor mark = open_unseen(path);
+    const std::string line = read_at(mark, 0, kPipeBytes);
+    if (line.empty() || ::flock(mark.get(), LOCK_SH | LOCK_NB) < 0 || links_of(mark) == 0) continue;
+    throw UsageError(fmt::format(
+        "what the program's command `{}` left running has been cut short by a fault. Finish that "
+        "by hand if it is needed, remove {}, and resume",
+        line, path.native()));
+  }
+}
+
+}  // namespace polder::image

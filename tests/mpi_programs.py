@@ -70,7 +70,7 @@ def with_trap(folder):
 
 
 def run_mpich(folder, ranks, *command, stdin=""):
-    folder.mkdir()
+    folder.mkdir(exist_ok=True)
     source = folder.with_name("yielding.c")
     source.write_text(YIELDING)
     library = build(folder.parent, "gcc", source, "-shared", "-fPIC", "-D_GNU_SOURCE")

@@ -12,6 +12,7 @@
 #include "agent/inputs/files/listings.hpp"
 #include "agent/inputs/files/side_files.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
+#include "agent/inputs/versions.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 
 namespace polder {
@@ -22,6 +23,7 @@ using namespace inputs;
 bool has_changed(const Ledger& ledger, const std::string& name, Contents& contents) {
   using enum Record::Kind;
   const Record& record = ledger.at(name);
+  if (name.starts_with(kVersionsOf) && !record.written) return has_other_version(ledger, name);
   if (is_written(ledger, name) || record.kind == kUnread || record.kind == kListing) return false;
   // The rest of a small folder has records of its own.
   if (record.kind == kSmallFolder) return !std::filesystem::is_directory(name);

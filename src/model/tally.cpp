@@ -8,6 +8,8 @@
 #include "model/frame.hpp"
 #include "model/operations.hpp"
 
+#include "model/open_line.hpp"
+
 namespace polder {
 namespace {
 
@@ -46,7 +48,11 @@ Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& l
   }
   if (lines.empty()) return tally;
   std::string text;
-  for (const Line& line : lines) text.append(line.text).push_back('\n');
+  for (const Line& line : lines) {
+    const bool is_open = line.text.ends_with(kOpenEnd);
+    text.append(line.text, 0, line.text.size() - (is_open ? kOpenEnd.size() : 0));
+    if (!is_open) text.push_back('\n');
+  }
   tally.lines.push_back({lines.front().rank, to_blob(bytes_in(text), allocator)});
   return tally;
 }

@@ -28,6 +28,7 @@ add_library(
   compression/packing.cpp
   files/entry_log.cpp
   files/file_stamp.cpp
+  files/standard_input.cpp
   files/files.cpp
   files/folder_listing.cpp
   files/frame_file.cpp

@@ -11,6 +11,7 @@
 #include "agent/inputs/files/folder_digests.hpp"
 #include "agent/inputs/files/listings.hpp"
 #include "agent/inputs/files/side_files.hpp"
+#include "agent/inputs/versions.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/process/process.hpp"
@@ -26,6 +27,9 @@ constexpr std::size_t kMostFilesInSmallFolder = 256;
 
 // With more names than this, their links are followed anew only when a worker starts.
 constexpr std::size_t kMostNamesToFollow = 32;
+
+// Settings are read first.
+constexpr std::size_t kMostNotedVersions = 256;
 
 constexpr const char* kNowhere = "/proc/self/no-such-file";
 
@@ -235,6 +239,7 @@ Answer Checker::answer(const Question& question) {
   Answer answer = act_on(name, question);
   if (answer.hint.empty()) answer.hint = std::move(look.hint);
   if (!input_socket::changes(request.act)) return answer;
+  forget_versions(name);
   for (const std::string& argument : arguments_.touched_by(name, request.act != Act::kMake)) {
     answer.needs_store = answer.needs_store || argument.starts_with(name);
     excuse(argument);
@@ -287,7 +292,9 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kDeclareInParts:
       return declare(names_.adopt(path), request);
     case Act::kReadParts:
-      return read_parts(name, question.parts);
+      if (question.parts.size() != 1 || question.parts[0].number < input_socket::kStandardInput)
+        return read_parts(name, question.parts);
+      if (request.is_redirected) note_version(name, question.parts[0]);  // or it is the system's
   }
   return {};
 }
@@ -488,6 +495,23 @@ void Checker::declare_arguments(const input_socket::Request& request) {
   for (const std::string& name : arguments_.names()) {
     if (is_script(name) || is_settings(name)) declare(name, request);
   }
+}
+
+void Checker::note_version(const std::string& name, const input_socket::Part& part) {
+  const bool is_file = part.number == input_socket::kUndeclaredFile;
+  if (is_file && (find(name) || noted_versions_ >= kMostNotedVersions)) return;
+  const std::string versions = is_file ? kVersionsOf + name : kVersionsOfStandardInput;
+  const std::optional<std::uint64_t> version = is_file ? version_of(name) : part.digest;
+  if (!version || (find(versions) && find(versions)->parts.find(*version))) return;
+  Record record{.kind = Kind::kListing};
+  record.parts.add(*version, 0);
+  note(versions, std::move(record));
+  ++noted_versions_;
+}
+
+void Checker::forget_versions(const std::string& name) {
+  const std::string versions = kVersionsOf + name;
+  if (find(versions) && !is_written(versions)) note(versions, {.written = true});
 }
 
 Answer Checker::read_parts(const std::string& name, std::span<const input_socket::Part> parts) {

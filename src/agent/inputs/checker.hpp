@@ -85,6 +85,8 @@ class Checker {
   void list_all(const std::string& name);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void declare_arguments(const input_socket::Request& request);
+  void note_version(const std::string& name, const input_socket::Part& part);
+  void forget_versions(const std::string& name);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
   bool survey(const std::string& input);
@@ -119,6 +121,7 @@ class Checker {
   std::set<std::string> unwatched_;  // inputs that are read with no word of when
   std::map<std::string, Opened> opened_;
   std::map<std::string, Survey> surveys_;  // that are under way
+  std::size_t noted_versions_ = 0;
   HeldFiles held_;
   Processes processes_;
   std::set<std::string> plain_folders_;  // that were listed, and hold no modules

@@ -177,6 +177,7 @@ void ChangeMaker::find_names(std::span<Change> changes) {
     };
     if (is_first && needs_descriptor() && nodes_.find_again(*file))
       name->second = nodes_.present_name(*file);
+    if (is_first && !file->real) nodes_.require_own_name(*file);
     change.present_name = name->second;
   }
 }

@@ -93,7 +93,9 @@ std::string Descriptors::resolve(int folder, const char* path) {
   for (const fs::path& part :
        fs::path(folder == AT_FDCWD || *path == '/' ? folder_ : present_path(folder)) / path) {
     const bool goes_back = part == ".." && plain.has_filename() && plain.filename() != "..";
-    if (goes_back && S_ISDIR(disk_.status(plain, false).mode)) {
+    // A call that is made again for its result may have renamed that folder.
+    if (goes_back && (S_ISDIR(disk_.status(plain, false).mode) ||
+                      (disk_.has_result() && disk_.type_of_entry(plain) == 0))) {
       plain = plain.parent_path();
     } else if (part != "." && !part.empty()) {
       plain /= part;
@@ -114,7 +116,7 @@ long Descriptors::change_folder(const std::string& path) {
 
 long Descriptors::add(OpenFile file) {
   const int number = files_.empty() ? 0 : files_.rbegin()->first + 1;
-  files_[number] = std::move(file);
+  files_[number] = file;
   int descriptor = 0;
   while (!numbers_.try_emplace(descriptor, number).second) ++descriptor;
   return descriptor;

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <ranges>
 
+#include "polder/error.hpp"
+
 namespace polder::image {
 namespace {
 
@@ -75,6 +77,8 @@ std::uint64_t FileNodes::unused_number(std::uint64_t wish) const {
 void FileNodes::note_renaming(const std::string& from, const std::string& to) {
   for (FileNode& node : std::views::values(nodes_)) {
     if (!node.has_lost_name || node.path != from) node.path = renamed(node.path, from, to);
+    if (!node.name_at_save.empty()) node.name_at_save = renamed(node.name_at_save, from, to);
+    if (!node.has_lost_name && is_within(node.last_name(), to)) node.seen = books_.author().now();
   }
 }
 
@@ -96,10 +100,10 @@ void FileNodes::note_staying() {
 }
 
 void FileNodes::note_made(std::span<const Change> changes, const Receipt& receipt) {
-  std::map<std::uint64_t, std::uint64_t> identities;  // by number
+  std::map<std::uint64_t, Outcome> outcomes;  // by number
   for (std::size_t place = 0; place < changes.size(); ++place) {
     const Change& change = changes[place];
-    if (change.file != nullptr) identities[change.file->number] = receipt[place].after.inode;
+    if (change.file != nullptr) outcomes[change.file->number] = receipt[place];
     if (receipt[place].result < 0) continue;
     if (change.kind == Change::Kind::kRemove) note_loss_of_name(change.path);
     if (change.kind != Change::Kind::kRename || change.path == change.text) continue;
@@ -107,12 +111,13 @@ void FileNodes::note_made(std::span<const Change> changes, const Receipt& receip
     note_renaming(change.path, change.text);
   }
   note_staying();
-  for (const auto& [number, identity] : identities) {
+  for (const auto& [number, outcome] : outcomes) {
     FileNode& node = nodes_.at(number);
     node.held.reset();
     node.is_due = false;
     if (!node.real) {
-      node.identity = identity;
+      node.identity = outcome.after.inode;
+      node.run = outcome.stamp.run;
       node.is_here = false;
       if (node.users > 0) attach_if_at(node, node.path);
     }
@@ -143,15 +148,42 @@ bool FileNodes::attach_if_at(FileNode& node, const std::string& path) {
   return static_cast<bool>(node.real);
 }
 
+FileNodes::Taking FileNodes::taking_of_name(const FileNode& node) {
+  using enum Note::Kind;
+  if (!books_.are_kept()) return Taking::kNone;
+  const Place place = books_.find(real_path(node.last_name()));
+  Taking taking = Taking::kNone;
+  for (const Note& note : steps_back_in(place.all)) {
+    const bool takes =
+        (note.kind == kMoved || note.kind == kName) && is_within(place.path, note.path);
+    const bool is_ordered =
+        note.pod == books_.author().pod || note.moment.of_job != node.seen.of_job;
+    if ((!takes && note.kind != kCommand) || (is_ordered && note.moment < node.seen)) continue;
+    // The rank knows what came of its own calls.
+    const bool is_certain = takes && is_ordered && !note.is_own;
+    taking = std::max(taking, is_certain ? Taking::kCertain : Taking::kPossible);
+  }
+  return taking;
+}
+
+void FileNodes::require_own_name(const FileNode& node) {
+  if (!node.is_written || node.is_due || node.identity == 0 || is_at(node, node.last_name()) ||
+      taking_of_name(node) != Taking::kCertain)
+    return;
+  throw UsageError(fmt::format(
+      "the program goes on writing what was {}, but another rank has renamed or removed that, and "
+      "nothing tells which file it is on this disk. Resume with --accept-changed-inputs, which "
+      "puts "
+      "the files back to the save",
+      node.last_name()));
+}
+
 std::string FileNodes::search(const FileNode& node, bool in_notes_too) {
-  const std::string last = real_path(node.path, !node.has_lost_name);
+  const std::string last = real_path(node.last_name(), !node.has_lost_name);
   const NotebookSet books = books_.are_kept() ? books_.find(last).all : NotebookSet();
   std::vector<std::string> names{last};
-  // What a user moves away between two runs is no longer the job's.
-  bool may_be_beside = node.run == books_.author().run;
   std::string moved = last;
   for (const Note& note : steps_back_in(books)) {
-    may_be_beside |= note.kind == Note::Kind::kCommand;
     if (note.kind == Note::Kind::kAbsent || note.is_of_file(node.identity))
       names.push_back(note.path);
     if (note.kind != Note::Kind::kMoved) continue;
@@ -159,7 +191,7 @@ std::string FileNodes::search(const FileNode& node, bool in_notes_too) {
     if (is_within(last, note.path)) names.push_back(renamed(last, note.path, note.text));
     if (is_within(moved, note.path)) names.push_back(moved = renamed(moved, note.path, note.text));
   }
-  if (may_be_beside) add_entries(folder_of(last), names);
+  add_entries(folder_of(last), names);
   for (const auto& [identity, book] : books) {
     if (in_notes_too) add_entries(book->file(""), names);
   }
@@ -170,8 +202,12 @@ std::string FileNodes::search(const FileNode& node, bool in_notes_too) {
 
 bool FileNodes::find_again(FileNode& node) {
   if (node.is_in_image || node.is_due) return false;
-  return attach_if_at(node, node.path) ||
-         (is_lasting(node.identity) && attach_if_at(node, search(node, true)));
+  if (attach_if_at(node, node.last_name())) return true;
+  // Between two runs a user may move a file away, or restore another one's content into it.
+  return is_lasting(node.identity) &&
+         (node.run == books_.author().run || node.has_lost_name ||
+          taking_of_name(node) != Taking::kNone) &&
+         attach_if_at(node, search(node, true));
 }
 
 bool FileNodes::bring(FileNode& node) {
@@ -180,8 +216,10 @@ bool FileNodes::bring(FileNode& node) {
     node.replayed.clear();
     return node.is_here = !is_at(node, node.path) || written_.bring(node.path);
   }
-  if (node.has_lost_name || !written_.bring(node.path)) return false;
-  attach(node, node.path);
+  if (node.has_lost_name && node.name_at_save.empty()) return false;
+  require_own_name(node);
+  if (!written_.bring(node.last_name())) return false;
+  attach(node, node.last_name());
   return node.is_here = true;
 }
 
@@ -204,7 +242,7 @@ std::string FileNodes::pin_of(const Notebook& book, std::uint64_t identity) cons
 std::string FileNodes::pin(const Descriptor& file, const std::string& last_name) {
   const auto book = books_.are_kept() ? books_.find(real_path(last_name, false)).book : nullptr;
   if (!book) return "";
-  const std::string name = pin_of(*book, identity_of(path_of(file)));
+  std::string name = pin_of(*book, identity_of(path_of(file)));
   const long result = ::syscall(SYS_linkat, AT_FDCWD, path_of(file).c_str(), AT_FDCWD, name.c_str(),
                                 AT_SYMLINK_FOLLOW);
   if (result < 0) return errno == EEXIST ? name : "";
@@ -223,8 +261,10 @@ void FileNodes::pin_if_open(const std::string& path) {
 }
 
 void FileNodes::prepare_save() {
-  for (const FileNode& node : std::views::values(nodes_)) {
-    if (node.real && !is_at(node, node.path)) pin(node.real, node.path);
+  for (FileNode& node : std::views::values(nodes_)) {
+    if (!node.real) continue;
+    if (!is_at(node, node.last_name(), false)) node.name_at_save = from_start(present_name(node));
+    if (is_at(node, node.last_name())) node.seen = books_.author().now();
   }
   if (std::exchange(job_save_, books_.job_save()) != books_.job_save()) remove_old_pins();
 }

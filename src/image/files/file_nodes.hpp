@@ -32,6 +32,8 @@ class FileNodes {
   void attach(FileNode& node, const std::string& path);
   bool attach_if_at(FileNode& node, const std::string& path);
   bool find_again(FileNode& node);
+  // Before a file that has not been found is written by its last name. Throws UsageError.
+  void require_own_name(const FileNode& node);
   // Not in a replay, where a name may belong to a later file. False if this disk lacks the file.
   bool bring(FileNode& node);
   void bring_all();
@@ -44,6 +46,8 @@ class FileNodes {
  private:
   void end_if_unused(FileNode& node);
   void note_loss_of_name(const std::string& path);
+  enum class Taking : std::uint8_t { kNone, kPossible, kCertain };
+  Taking taking_of_name(const FileNode& node);  // by the job, since the node was seen
   std::string search(const FileNode& node, bool in_notes_too);
   std::string pin_of(const Notebook& book, std::uint64_t identity) const;
   std::string pin(const Descriptor& file, const std::string& last_name);

@@ -135,15 +135,16 @@ FileNode& FileSystem::open(const std::string& path, const FileStatus& status, bo
   file.is_written |= writes;
   file.is_due |= !status.exists();
   file.size_at_opening = S_ISREG(status.mode) ? status.size : 0;
+  if (file.users == 1 && !file.held) file.seen = author.now();
   if (file.is_due) return file;
   if (file.real && needs_more) nodes_.attach(file, path_of(file.real));
-  const std::uint64_t identity = log_.get({kFacts, Fact::kIdentity, number}, [&] {
+  const auto [identity, run] = log_.get({kFacts, Fact::kIdentity, number}, [&] {
     nodes_.bring(file);
-    return file.identity;
+    return std::pair(file.identity, file.run);
   });
   if (!file.real && file.users == 1) {
     file.identity = identity;
-    file.run = author.run;
+    file.run = run;
     nodes_.attach_if_at(file, path);
   }
   return file;
@@ -172,6 +173,8 @@ bool FileSystem::follow(FileNode& file) {
   if ((has_none || !path.empty()) && !file.has_lost_name) written_.forget(file.path);
   if (!path.empty()) file.path = path;
   file.has_lost_name = has_none;
+  file.name_at_save.clear();
+  file.seen = books_.author().now();
   return !has_none;
 }
 

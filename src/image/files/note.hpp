@@ -58,6 +58,7 @@ struct Note {
                 run, pod, moment)
 
   std::uint64_t place_in_file = 0;  // as read_notes found it
+  bool is_own = false;              // as steps_back_in found it: of this rank
 
   bool is_step_back() const { return kind <= Kind::kCommand; }
   bool is_of_content() const { return kind == Kind::kSize || kind == Kind::kBytes; }

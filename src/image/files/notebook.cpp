@@ -313,7 +313,9 @@ std::vector<Note> steps_back_in(const NotebookSet& books) {
   std::vector<Note> steps;
   for (const auto& [identity, book] : books) {
     for (const std::string& path : book->files_of_ranks()) {
+      const bool is_own = path == book->own_file();
       for (Note& note : book->read(open_unseen(path))) {
+        note.is_own = is_own;
         if (!note.kept.empty()) note.kept = book->file(note.kept);
         if (note.is_step_back()) steps.push_back(std::move(note));
       }

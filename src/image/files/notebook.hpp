@@ -46,6 +46,7 @@ class Notebook {
   const std::vector<Note>& own();
   // It waits for ranks that are in the middle of a batch.
   std::vector<Note> of_others() const;
+  std::string own_file() const;
   std::vector<std::string> files_of_ranks() const;
   std::vector<Note> read(const Descriptor& file) const;
 
@@ -81,7 +82,6 @@ class Notebook {
   void mark_as_settled() const;
 
  private:
-  std::string own_file() const;
   std::string stored(Note note) const;
   void write_all() const;
   void enter(const Note& note);

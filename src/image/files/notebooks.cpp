@@ -76,7 +76,9 @@ void Notebooks::begin() {
         "files cannot be taken back to those. Bring back the missing disks, or resume with "
         "--accept-changed-inputs, which goes back to the job save");
   }
-  job_save_at_start_ = job_save();
+  job_save_at_start_ = std::exchange(run_, author_.run) == author_.run
+                           ? std::max(job_save(), job_save_at_start_)
+                           : author_.start.of_job;
   if (saved_timeline != timeline_) forks_[saved_timeline] = author_.start.of_job;
   if (can_write(".")) {
     home_ = start_ = real_path(".");

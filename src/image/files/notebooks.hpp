@@ -61,6 +61,7 @@ class Notebooks {
   bool has_forked_since(const Stamp& stamp) const;
 
   POLDER_FIELDS(timeline_, forks_, folders_)
+  void fields_since_0_4(auto& archive) { archive(run_, job_save_at_start_); }
 
  private:
   std::shared_ptr<Notebook> notebook_in(const std::string& folder);
@@ -81,9 +82,10 @@ class Notebooks {
   std::set<std::string> looked_at_;
   std::map<std::uint64_t, bool> gone_;
   std::optional<Index> job_save_;
-  Index job_save_at_start_ = 0;
   bool has_ended_before_ = false;
 
+  std::uint64_t run_ = 0;
+  Index job_save_at_start_ = 0;
   std::uint64_t timeline_ = 0;
   std::map<std::uint64_t, std::int64_t> forks_;  // the superstep at which each earlier one was left
   std::set<std::string> folders_;  // of the notebooks that this rank has written in, but home_

@@ -44,11 +44,16 @@ struct FileNode {
 
   // By these a new process finds the file again, or makes sure of one in its place.
   std::uint64_t identity = 0;  // see identity_of
-  std::uint64_t run = 0;       // in which it was last found
+  std::string name_at_save;    // if that was not `path`
+  std::uint64_t run = 0;       // in which it last had its name,
+  Moment seen;                 // and when
   std::optional<Beginning> beginning;
   std::vector<Excerpt> replayed;
   POLDER_FIELDS(number, path, users, is_read, is_written, has_lost_name, is_leaving, is_in_image,
-                content, mode, size_at_opening, identity, run, beginning, replayed)
+                content, mode, size_at_opening, identity, name_at_save, run, seen, beginning,
+                replayed)
+
+  const std::string& last_name() const { return name_at_save.empty() ? path : name_at_save; }
 
   // The rest is this process's own.
   std::optional<FileStatus> held;  // that it will have, if changes of it are held

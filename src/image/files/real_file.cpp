@@ -151,6 +151,11 @@ Descriptor open_to_read(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
+void tell_of_reading(const std::string& path, const input_socket::Part& what) {
+  input_socket::Path unused;
+  input_socket::ask(input_socket::Act::kReadParts, AT_FDCWD, path.c_str(), unused, {&what, 1});
+}
+
 Descriptor open_to_write(const std::string& path) {
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file && errno == EACCES) return open_despite_mode(path, O_WRONLY);

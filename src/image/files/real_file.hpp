@@ -12,6 +12,7 @@
 
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::image {
 
@@ -62,7 +63,8 @@ bool is_open_elsewhere(const Descriptor& file);
 inline long or_error(long result) { return result < 0 ? -errno : result; }
 
 Descriptor open_to_read(const std::string& path);
-Descriptor open_to_write(const std::string& path);  // whatever its mode
+void tell_of_reading(const std::string& path, const input_socket::Part& what);  // the agent
+Descriptor open_to_write(const std::string& path);                              // whatever its mode
 // The same for the host's own ends, so that the file does not become an input or a result.
 Descriptor open_unseen(const std::string& path, int flags = O_RDONLY);
 // A mode binds only whoever opens the file later, and not the program that has it open.

@@ -1,11 +1,11 @@
 #include "image/files/standard_streams.hpp"
 
-#include <fcntl.h>
-
 #include <cstdio>
 
 #include "image/files/real_file.hpp"
+#include "model/open_line.hpp"
 #include "model/standard_input.hpp"
+#include "os/files/standard_input.hpp"
 
 namespace polder::image {
 namespace {
@@ -14,32 +14,22 @@ constexpr std::size_t kMuchOutputBytes = std::size_t{1} << 20;
 
 void write_to_error(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
 
-// A splice moves bytes at one stroke, so a worker that is killed here loses none.
-void drain(const char* pipe_path, const char* file_path) {
-  const Descriptor pipe = open_to_read(pipe_path);
-  const Descriptor file(checked(::open(file_path, O_WRONLY | O_CLOEXEC), file_path));
-  checked(::fcntl(pipe.get(), F_SETFL, 0), pipe_path);
-  ::lseek(file.get(), 0, SEEK_END);
-  while (checked(::splice(pipe.get(), nullptr, file.get(), nullptr, 1 << 20, 0), pipe_path) > 0) {
-  }
-}
-
-std::string whole_input() {
-  const char* const path = std::getenv(kInputFileVariable);
-  if (path == nullptr) {  // the program runs by itself
+std::string whole_input() try {
+  if (std::getenv(kInputFileVariable) == nullptr) {  // the program runs by itself
     std::string text;
     for (int letter = 0; (letter = std::getchar()) != EOF;) text += static_cast<char>(letter);
     return text;
   }
-  if (*path == '\0') {
+  std::optional<std::string> text = read_offered_input();
+  if (!text) {
     throw UsageError(
         "rank 0 reads standard input, but its machine has none that a replay could read again. "
         "Give a file, as in `polder run ... < FILE`, which every host can read");
   }
-  if (const char* const pipe = std::getenv(kInputPipeVariable)) drain(pipe, path);
-  const Descriptor file = open_to_read(path);
-  checked(file.get(), std::string("rank 0 cannot read its standard input, ") + path);
-  return read_at(file, 0, status_of(path).size);
+  tell_of_reading(".", {input_socket::kStandardInput, short_digest(*text)});
+  return std::move(*text);
+} catch (const std::system_error& error) {
+  throw UsageError(std::string("rank 0 cannot read its standard input: ") + error.what());
 }
 
 }  // namespace
@@ -72,7 +62,13 @@ void StandardStreams::end_last_line() {
   if (!output_.empty() && output_.back() != '\n') output_ += '\n';
 }
 
+void StandardStreams::end_output() {
+  if (!output_.empty() && output_.back() != '\n') output_.append(kOpenEnd) += '\n';
+}
+
 void StandardStreams::spill() {
+  if (const std::size_t end = output_.rfind(kOpenEnd); end != std::string::npos)
+    output_.erase(end, kOpenEnd.size());
   end_last_line();
   write_to_error(std::exchange(output_, {}));
 }

@@ -23,7 +23,8 @@ class StandardStreams {
   // The whole lines so far, without the last newline. None if there are none.
   std::optional<std::string> take_lines();
   void end_last_line();
-  void spill();  // to standard error, when the job cannot print any more
+  void end_output();  // the last line is then printed as it is
+  void spill();       // to standard error, when the job cannot print any more
 
   POLDER_FIELDS(output_)
 

@@ -93,14 +93,18 @@ void UndoLog::note_loss_of_name(const Place& place) {
   Note note{kName, place.path};
   if (S_ISDIR(now.mode)) {
     // To the program, a folder that has only what it is not shown is empty.
-    for (const std::filesystem::path& entry : list_directory(place.path)) {
+    const auto entries = [&] {
+      return ::access(place.path.c_str(), R_OK) == 0 ? list_directory(place.path)
+                                                     : std::vector<std::filesystem::path>();
+    };
+    for (const std::filesystem::path& entry : entries()) {
       const std::string name = entry.filename();
       if (name.starts_with(fmt::format("{}taken-", kUndoPrefix)))
         rename_durably(entry, fmt::format("{}/{}-{}", book.folder(), name, now.inode));
     }
     note = {
         .kind = kName, .path = books_.author().notebook_in(place.path), .kept = new_kept_name()};
-    if (list_directory(place.path) == std::vector<std::filesystem::path>{note.path}) {
+    if (entries() == std::vector<std::filesystem::path>{note.path}) {
       std::filesystem::rename(note.path, book.file(note.kept));
       book.add(note);
     }

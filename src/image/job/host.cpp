@@ -221,7 +221,7 @@ std::nullopt_t Host::exit(int status) {
   log_.take_turn(SYS_exit_group);
   await_threads();
   exit_status_ = status;
-  streams_.end_last_line();
+  streams_.end_output();
   if (!disk_.holds_changes()) disk_.finish();
   activity_ = disk_.holds_changes() || pacing_.withholds_lines() ? kRuns : Activity{};
   return std::nullopt;
@@ -271,20 +271,24 @@ void Host::await_threads() {
   while (log_.awaits_threads()) let_threads_go_on();
 }
 
+void Host::make_changes(bool leaves_traces, bool is_replaying) try {
+  if (leaves_traces) disk_.leave_traces(rounds_.step());
+  std::optional<Receipt> earlier;
+  if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
+  if (!earlier) worker_.await_causes();
+  receipt_ = disk_.release(earlier, is_replaying);
+  activity_ |= kHolds;
+} catch (const std::system_error& error) {
+  throw UsageError(fmt::format("{}. Mend that, and resume", error.what()));
+}
+
 void Host::pass_boundary() {
   await_threads();
   disk_.end_superstep();
   const bool leaves_traces = disk_.holds_changes() && !log_.is_of_0_4();
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
   log_.close(rounds_.step());
-  if (disk_.holds_changes()) {
-    if (leaves_traces) disk_.leave_traces(rounds_.step());
-    std::optional<Receipt> earlier;
-    if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
-    if (!earlier) worker_.await_causes();
-    receipt_ = disk_.release(earlier, is_replaying);
-    activity_ |= kHolds;
-  }
+  if (disk_.holds_changes()) make_changes(leaves_traces, is_replaying);
   may_have_mail_ = true;
   rounds_.pass(activity_ | pacing_.before_boundary());
   begin_superstep();

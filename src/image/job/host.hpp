@@ -26,6 +26,7 @@ class Host {
   }
   void all_fields(auto& archive) {
     fields_of_0_4(archive, [&] { archive(files_); });
+    books_.fields_since_0_4(archive);
     disk_.fields_since_0_4(archive);
     archive(mapped_);
   }
@@ -44,6 +45,7 @@ class Host {
 
   void let_threads_go_on();
   void await_threads();
+  void make_changes(bool leaves_traces, bool is_replaying);
   void pass_boundary();
   void begin_superstep();
 

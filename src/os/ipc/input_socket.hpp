@@ -88,6 +88,10 @@ struct Part {
   std::uint64_t digest = 0;
 };
 inline constexpr std::size_t kMostParts = 2048;
+// A sole part of one of these numbers tells what an MPI program has read: see
+// agent/inputs/versions.hpp.
+inline constexpr std::uint64_t kUndeclaredFile = ~std::uint64_t{0};
+inline constexpr std::uint64_t kStandardInput = kUndeclaredFile - 1;  // with its digest
 
 inline std::atomic<bool> has_write_guard = false;
 

@@ -1,0 +1,238 @@
+// ordeals CASE: each case does something, meets a fault at a gate, and then prints what it finds.
+#include <random>
+#include <thread>
+
+#include "habits.hpp"
+
+namespace {
+
+const std::string kLarge(200000, 'a');
+
+void frames_of_pods() {
+  MPI_Comm pod = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 3, 0, &pod);
+  for (int step = 0; step < 12; ++step) {
+    if (step >= 8 && rank % 3 == 0) put("table" + std::to_string(rank), "x", O_APPEND);
+    MPI_Barrier(pod);
+  }
+  for (int is_open = 0; is_open == 0; usleep(100000)) {
+    is_open = access("../gate-fault", F_OK) == 0;
+    MPI_Allreduce(MPI_IN_PLACE, &is_open, 1, MPI_INT, MPI_MAX, pod);
+  }
+}
+
+void records_of_all() {
+  if (rank == 0) put("table", "....");
+  meet();
+  const int file = open("table", O_WRONLY);
+  must(pwrite(file, &"AB"[rank], 1, rank) == 1);
+  if (rank == 1) close(file);
+  gate("fault");
+  if (rank == 0) must(pwrite(file, "C", 1, 2) == 1), say(get("table"));
+}
+
+void fills_template() {
+  const int file = rank == 0 ? open("input", O_RDWR) : -1;
+  if (rank == 0) put(file, "AB");
+  gate("fault");
+  if (rank == 0) put(file, "CD"), say(get("input"));
+}
+
+void removes_input() {
+  if (rank == 0) unlink("input");
+  gate("fault");
+  if (rank == 0) put("input", "today", O_APPEND), say(get("input"));
+}
+
+void edits_by_command() {
+  if (rank == 0) put("settings", "60"), must(std::system("sed -i s/60/5/ settings") == 0);
+  gate("fault");
+  if (rank == 0) say(get("settings"));
+}
+
+void hands_over() {
+  if (rank == 0) put("state", "first");
+  gate("start");
+  if (rank == 0) put("state", "second");
+  gate("fault");
+  if (rank == 1) say(get("state"));
+}
+
+void reads_in_halves() {
+  gate("start");
+  const int file = open("input", O_RDONLY);
+  const std::string first = get(file, 2);
+  gate("fault");
+  if (rank == 0) say(first + get(file));
+}
+
+void deletes_as_fortran_does() {
+  const int file = rank == 0 ? open("huge", O_RDWR) : -1;
+  if (rank == 0) unlink("huge"), close(file);
+  gate("fault");
+  if (rank == 0) say(get("huge"));
+}
+
+void updates_tiny_files() {
+  for (int pass = 0; pass < 2; ++pass, meet()) {
+    for (int number = 0; number < 80 && rank == 0; ++number)
+      put(std::to_string(number), pass == 0 ? "a" : get(std::to_string(number)) + "b");
+  }
+  gate("fault");
+  if (rank == 0) say(get("79"));
+}
+
+void replaces_restart() {
+  const std::string old = get("large");
+  meet();
+  if (rank == 0) put("draft", "new"), rename("draft", "large");
+  gate("fault");
+  if (rank == 1) say(old == kLarge ? get("large") : "other bytes");
+}
+
+void overwrites_restart() {
+  const std::string old = get("large");
+  meet();
+  if (rank == 0) put("large", "new");
+  gate("fault");
+  if (rank == 1) say(old == kLarge ? get("large") : "other bytes");
+}
+
+void reads_anothers_board() {
+  const int file = open("input", O_RDWR);
+  gate("start");
+  if (rank == 0) put(file, "AB");
+  gate("fault");
+  if (rank == 1) say(get(file));
+}
+
+void writes_what_another_renamed() {
+  const int file = rank == 1 ? creat("draft", 0600) : -1;
+  meet();
+  if (rank == 0) rename("draft", "frame"), put("draft", "next");
+  gate("fault");
+  if (rank == 1) put(file, "late"), say(get("frame") + get("draft"));
+}
+
+void rereads() {
+  std::string text;
+  while (text.size() < 1 << 20) text += std::to_string(std::rand());
+  if (rank == 0) put("work", text);
+  for (int step = 0; step < 60; ++step, meet()) {
+    if (rank == 0) must(get("work") == text.substr(0, 1 << 20));
+  }
+  if (rank == 0) put("work", "done");
+  gate("fault");
+  if (rank == 0) say(get("work"));
+}
+
+void logs_in_a_thread() {
+  std::thread writer([] {
+    const int log = rank == 0 ? open("log", O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
+    for (int line = 0; line < 1000 && log >= 0; ++line) put(log, std::to_string(line)), usleep(300);
+  });
+  for (int step = 0; step < 20; ++step) usleep(5000), meet();
+  gate("fault");
+  writer.join();
+  std::string all;
+  for (int line = 0; line < 1000; ++line) all += std::to_string(line);
+  if (rank == 0) say(get("log") == all ? "each once" : get("log"));
+}
+
+// The variable turns the order round, as timing could.
+void reads_in_threads() {
+  if (rank == 0) put("0", "zero"), put("1", "one");
+  meet();
+  std::string found[2];
+  const bool is_late = std::getenv("LATE")[0] == '1';
+  std::thread other([&] { usleep(is_late ? 100000 : 0), found[1] = get("1"); });
+  usleep(is_late ? 0 : 100000);
+  found[0] = get("0");
+  other.join();
+  gate("fault");
+  if (rank == 0) say(found[0] + found[1]);
+}
+
+void commands_beside_openmp() {
+  for (int step = 0; step < 10; ++step, meet()) {
+#pragma omp parallel num_threads(2)
+    usleep(100);
+    if (rank == 0) must(std::system("printf x >> runs") == 0);
+  }
+  gate("fault");
+  if (rank == 0) say(get("runs"));
+}
+
+void draws_a_seed() {
+  const std::string seed = std::to_string(std::random_device()());
+  if (rank == 0) put("seed", seed + std::string(10 - seed.size(), ' '));
+  gate("fault");
+  if (rank == 0) say(std::stoul(get("seed")) == std::stoul(seed) ? "one seed" : "two seeds");
+}
+
+// Whatever differs there between two executions could end up in a message.
+[[gnu::noinline]] void looks_at_unused_stack() {
+  const auto* top = static_cast<const volatile unsigned long*>(__builtin_frame_address(0));
+  unsigned long sum = 0;
+  for (int word = 16; word < 8000; ++word) sum = sum * 31 + top[-word];
+  const std::string digest = std::to_string(sum % 1000000 + 1000000);
+  if (rank == 0) put("stack", digest);
+  gate("fault");
+  if (rank == 0) say(get("stack") == digest ? "alike" : "unlike");
+}
+
+void times_itself() {
+  const double start = MPI_Wtime();
+  usleep(200000);
+  gate("fault");
+  if (rank == 0) say(MPI_Wtime() - start >= 0.2 ? "time has passed" : "no time");
+}
+
+const std::string kSlowCommand =
+    "(printf begun >> product; until [ -e ../gate-fault ]; do sleep 0.05; done; echo;"
+    " printf ended >> product)";
+
+void runs_a_slow_command() {
+  gate("start");
+  if (rank == 0) say(std::system((kSlowCommand + "; exit 3").c_str()) >> 8), say(get("product"));
+  meet();
+}
+
+void leaves_a_command_running() {
+  if (rank == 0) must(std::system((kSlowCommand + " &").c_str()) == 0);
+  gate("fault");
+}
+
+void echoes_settings() {
+  gate("fault");
+  if (rank == 0) say(get(STDIN_FILENO) + get("input"));
+}
+
+}  // namespace
+
+int main(int count, char** words) {
+  return run_case(count, words,
+                  {CASE(frames_of_pods),
+                   CASE(records_of_all),
+                   CASE(fills_template),
+                   CASE(removes_input),
+                   CASE(edits_by_command),
+                   CASE(hands_over),
+                   CASE(reads_in_halves),
+                   CASE(deletes_as_fortran_does),
+                   CASE(updates_tiny_files),
+                   CASE(replaces_restart),
+                   CASE(overwrites_restart),
+                   CASE(reads_anothers_board),
+                   CASE(writes_what_another_renamed),
+                   CASE(rereads),
+                   CASE(logs_in_a_thread),
+                   CASE(reads_in_threads),
+                   CASE(commands_beside_openmp),
+                   CASE(draws_a_seed),
+                   CASE(looks_at_unused_stack),
+                   CASE(times_itself),
+                   CASE(runs_a_slow_command),
+                   CASE(leaves_a_command_running),
+                   CASE(echoes_settings)});
+}

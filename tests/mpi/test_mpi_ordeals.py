@@ -1,0 +1,273 @@
+"""Small MPI programs, each of which meets one fault at a gate."""
+
+import os
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from local_cluster import has_exited, wait_until
+from mpi_programs import CALM, build, inside, needs_image
+
+pytestmark = needs_image
+
+ALONE = f"--shape 2 --local 1 --save-every job=1000000 {CALM}"
+
+
+@pytest.fixture(scope="module")
+def ordeals(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("ordeals"), "polder-mpicxx", "ordeals.cpp", "-fopenmp")
+
+
+class Ordeal:
+    def __init__(self, start_job, folder, program):
+        self.start_job, self.folder, self.program = start_job, folder, program
+        self.home = folder / "home"
+        self.case, self.options, self.script, self.runs = "", ALONE, 'exec "$@"', 0
+        self.stage()
+
+    def stage(self):
+        self.home.mkdir()
+        (self.home / "input").write_text("....")
+        (self.home / "large").write_text("a" * 200000)
+        with (self.home / "huge").open("w") as file:
+            file.truncate(70 << 20)
+
+    def start(self):
+        self.runs += 1
+        how = {"prefix": inside(self.home, self.script), "directory": self.folder / "job"}
+        late = {"LATE": str(self.runs % 2)}
+        return self.start_job(self.options, self.program, self.case, env=late, **how)
+
+    def open(self, gate):
+        (self.folder / f"gate-{gate}").touch()
+
+    def reach(self, gate, job=None):
+        job = job or self.start()
+        if gate == "fault":
+            self.open("start")
+        wait_until(lambda: f"at {gate}" in job.stdout or job.launcher.poll() is not None, gate)
+        assert job.launcher.poll() is None, job.stderr
+        return job
+
+    def stop_at(self, gate, job=None):
+        job = self.reach(gate, job)
+        job.launcher.terminate()
+        assert job.finish().status == 75
+
+    def finish(self, job=None):
+        self.open("fault")
+        return (job or self.start()).finish()
+
+    def answer(self, job=None):
+        result = self.finish(job)
+        assert result.status == 0, result.stderr
+        return " ".join(line for line in result.stdout.splitlines() if not line.startswith("at "))
+
+    def replay(self):
+        self.reach("fault").kill()
+
+    def stop(self):
+        self.stop_at("fault")
+
+    def two_stops(self):
+        self.stop_at("start")
+        self.stop()
+
+    def other_disk(self):
+        self.stop()
+        self.home.rename(self.folder / "old")
+        self.stage()
+
+    def copied_folder(self):
+        self.stop()
+        shutil.copytree(self.home.rename(self.folder / "old"), self.home)
+
+    def lost_table(self):
+        self.stop()
+        (self.home / "table").unlink()
+
+
+@pytest.fixture
+def ordeal(start_job, tmp_path, ordeals):
+    return Ordeal(start_job, tmp_path, ordeals)
+
+
+@pytest.mark.parametrize(
+    "case, fault, answer",
+    [
+        ("records_of_all", "lost_table", "ABC."),
+        ("records_of_all", "other_disk", "ABC."),
+        ("removes_input", "other_disk", "today"),
+        ("edits_by_command", "other_disk", "5"),
+        ("deletes_as_fortran_does", "replay", "absent"),
+        ("updates_tiny_files", "replay", "ab"),
+        ("replaces_restart", "replay", "new"),
+        ("overwrites_restart", "replay", "new"),
+        ("reads_anothers_board", "two_stops", "AB.."),
+        ("writes_what_another_renamed", "replay", "latenext"),
+        ("writes_what_another_renamed", "stop", "latenext"),
+        ("writes_what_another_renamed", "copied_folder", "latenext"),
+        ("logs_in_a_thread", "replay", "each once"),
+        ("reads_in_threads", "replay", "zeroone"),
+        ("commands_beside_openmp", "replay", "x" * 10),
+        ("draws_a_seed", "replay", "one seed"),
+        ("looks_at_unused_stack", "replay", "alike"),
+        ("times_itself", "stop", "time has passed"),
+    ],
+)
+def test_the_answer_is_that_of_a_calm_run(ordeal, case, fault, answer):
+    ordeal.case = case
+    getattr(ordeal, fault)()
+    assert ordeal.answer() == answer
+
+
+def test_a_newer_template_does_not_pass_for_the_filled_file(ordeal):
+    ordeal.case = "fills_template"
+    ordeal.other_disk()
+    for _ in range(2):
+        (ordeal.home / "input").write_text("....")
+        assert "goes on with input" in ordeal.finish().stderr
+    shutil.copy2(ordeal.folder / "old/input", ordeal.home)
+    assert ordeal.answer() == "ABCD"
+
+
+def test_a_snapshot_gets_the_file_that_only_another_rank_reads(ordeal):
+    ordeal.case = "hands_over"
+    ordeal.stop_at("start")
+    shutil.copytree(ordeal.home, ordeal.folder / "snapshot")
+    ordeal.stop()
+    shutil.rmtree(ordeal.home)
+    (ordeal.folder / "snapshot").rename(ordeal.home)
+    assert ordeal.answer() == "second"
+
+
+def test_one_open_file_never_gives_two_versions(ordeal):
+    ordeal.case = "reads_in_halves"
+    ordeal.stop_at("start")
+    ordeal.replay()
+    (ordeal.home / "next").write_text("BBBB")
+    (ordeal.home / "next").rename(ordeal.home / "input")
+    result = ordeal.finish()
+    assert "input has changed since the program read it" in result.stderr, result.stdout
+    (ordeal.home / "input").write_text("....")
+    assert ordeal.answer() == "...."
+
+
+def test_equal_reads_are_kept_once(ordeal):
+    ordeal.case = "rereads"
+    ordeal.replay()
+    files = filter(Path.is_file, (ordeal.folder / "job").rglob("*"))
+    assert sum(path.stat().st_size for path in files) < 30 << 20
+    assert ordeal.answer() == "done"
+
+
+def test_a_resume_after_a_halt_keeps_what_pods_wrote_before_their_saves(ordeal):
+    ordeal.case = "frames_of_pods"
+    ordeal.options = "--shape 2x3 --local 6 --no-respawn --cut-off-after 3 --save-every pod=8"
+    job = ordeal.start()
+
+    def all_have_saved(status):
+        return status["pods"] and all(p["saved"] > 24 and p["protected"] for p in status["pods"])
+
+    for machine in job.wait_for(all_have_saved)["machines"]:
+        if any(worker["rank"] == 5 for worker in machine["workers"]):
+            job.signal_machine(machine)
+    saved = job.wait_for(lambda status: status["pods"][1]["rollbacks"])["pods"][1]["saved"]
+    for machine in job.wait_for(lambda status: status["pods"][1]["saved"] > saved + 8)["machines"]:
+        if any(worker["rank"] == 4 for worker in machine["workers"]):
+            job.signal_machine(machine)
+    assert job.finish().status == 75
+    assert ordeal.answer() == ""
+    assert [path.read_text() for path in ordeal.home.glob("table*")] == ["xxxx"] * 2
+
+
+def product_of(ordeal):
+    path = ordeal.home / "product"
+    return path.read_text() if path.exists() else ""
+
+
+@pytest.mark.parametrize("ending", ["the watch for hangs", "the end of its machine"])
+def test_a_command_outlives_its_worker(ordeal, ending):
+    ordeal.case = "runs_a_slow_command"
+    if "hangs" in ending:
+        ordeal.options = f"--shape 3 --local 3 --hung-after 1 {CALM}"
+    job = ordeal.reach("start")
+    status = job.wait_for(lambda status: status["machines"])
+    ordeal.open("start")
+    wait_until(lambda: product_of(ordeal), "the command")
+    if "hangs" in ending:
+        job.wait_for(lambda status: status["pods"] and status["pods"][0]["rollbacks"], "a rollback")
+    else:
+        job.launcher.kill()
+        job.signal_machine(status["machines"][0])
+        wait_until(lambda: has_exited(status["machines"][0]["pid"]), "the agent's end")
+        job = ordeal.start()
+    assert ordeal.answer(job) == "3 begunended"
+
+
+def test_a_command_that_is_cut_short_is_named(ordeal):
+    ordeal.case = "runs_a_slow_command"
+    ordeal.open("start")
+    job = ordeal.start()
+    wait_until(lambda: product_of(ordeal), "the command")
+    job.kill()
+    assert "may have been cut short" in ordeal.finish().stderr
+    assert product_of(ordeal) == "begun"
+
+
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_a_command_in_the_background(ordeal, is_cut_short):
+    ordeal.case = "leaves_a_command_running"
+    job = ordeal.start()
+    ordeal.stop_at("fault", job)
+    if is_cut_short:
+        job.kill()
+        Path(re.findall(r"left running .* remove (\S+),", ordeal.finish().stderr)[0]).unlink()
+    assert ordeal.answer() == ""
+    wait_until(lambda: is_cut_short or product_of(ordeal) == "begunended", "the whole product")
+
+
+@pytest.mark.parametrize("script", ['exec "$@" < ../deck', 'exec "$@" < <(cat ../deck)'])
+def test_a_finished_job_runs_again_with_other_settings(ordeal, script):
+    ordeal.case, ordeal.script = "echoes_settings", script
+    for deck, settings, answer in (
+        ("1", "a", "1a"),
+        ("1", "a", ""),
+        ("2", "a", "2a"),
+        ("2", "b", "2b"),
+    ):
+        (ordeal.folder / "deck").write_text(deck)
+        (ordeal.home / "input").write_text(settings)
+        assert ordeal.answer() == answer
+
+
+def test_a_finished_job_that_replaced_what_it_read_stays_finished(ordeal):
+    ordeal.case = "replaces_restart"
+    assert ordeal.answer() == "new"
+    assert "already finished" in ordeal.finish().stderr
+
+
+def test_notes_are_private(ordeal):
+    ordeal.case, ordeal.script = "hands_over", 'umask 022; exec "$@"'
+    ordeal.stop_at("start")
+    ordeal.replay()
+    ordeal.options += " --accept-changed-inputs"
+    ordeal.stop()
+    assert [path.stat().st_mode & 0o777 for path in ordeal.home.glob(".polder-undo-*")] == [
+        0o700
+    ] * 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
+def test_another_users_notes_are_passed_over(ordeal):
+    ordeal.case = "hands_over"
+    ordeal.stop_at("start")
+    theirs = ordeal.folder / next(ordeal.home.glob(".polder-undo-*")).name
+    theirs.mkdir()
+    (theirs / "identity").write_text("12345678")
+    os.chown(theirs, 1, 1)
+    ordeal.open("start")
+    assert ordeal.answer() == "second"
+    assert os.listdir(theirs) == ["identity"]

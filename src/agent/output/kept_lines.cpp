@@ -35,7 +35,14 @@ void hold(const fs::path& folder, LinePlace place, std::string_view lines) {
 
 std::vector<LineOrigin> read_origins(const fs::path& disk) {
   if (!fs::exists(disk / kOriginsFile)) return {};
-  return decode<std::vector<LineOrigin>>(read_file(disk / kOriginsFile));
+  try {
+    return decode<std::vector<LineOrigin>>(read_file(disk / kOriginsFile));
+  } catch (const Malformed&) {
+    throw std::system_error(EBADMSG, std::generic_category(),
+                            (disk / kOriginsFile).string() +
+                                " is damaged. Read the unprinted lines in `output` beside it, and "
+                                "delete both");
+  }
 }
 
 void write_origins(const fs::path& disk, const std::vector<LineOrigin>& origins) {
@@ -62,7 +69,7 @@ void hold_kept_lines(const fs::path& disk, const fs::path& folder) {
   if (!ReceiptFile::exists_in(disk) || !fs::exists(output)) return;
   number_lines_of_earlier_release(disk);
   auto [first, end] = kept_span(disk);
-  for (const std::vector<LineOrigin> origins = read_origins(disk);
+  for (const auto origins = first < end ? read_origins(disk) : std::vector<LineOrigin>();
        const LineOrigin& origin : std::views::reverse(origins)) {
     const std::uint64_t start = std::max(origin.offset, first);
     if (start >= end) continue;

@@ -1,11 +1,13 @@
 #include "agent/output/report.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "agent/disk/folder.hpp"
 #include "model/codec.hpp"
+#include "os/descriptor.hpp"
 #include "os/files/files.hpp"
 
 namespace polder {
@@ -49,18 +51,20 @@ std::string format_report(const AgentReport& report) {
 
 bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
   const std::filesystem::path draft = directory / kReportDraftFile;
-  const std::filesystem::path path = directory / kReportFile;
+  std::ofstream file(draft, std::ios::binary);
+  file << format_report(report);
+  file.close();
+  if (!file.fail()) return std::rename(draft.c_str(), (directory / kReportFile).c_str()) == 0;
+  // A full disk is itself a reason to end.
+  return report.ending && overwrite_report(directory, report);
+}
+
+bool overwrite_report(const std::filesystem::path& directory, const AgentReport& report) {
   const std::string content = format_report(report);
-  const auto write = [&](const std::filesystem::path& to, std::ios::openmode mode) {
-    std::ofstream file(to, std::ios::binary | mode);
-    file << content;
-    file.close();
-    return !file.fail();
-  };
-  if (write(draft, std::ios::trunc)) return std::rename(draft.c_str(), path.c_str()) == 0;
-  // A full disk is itself a reason to end. The last report's own blocks have room to say so.
-  return report.ending && write(path, std::ios::in) &&
-         ::truncate(path.c_str(), std::ssize(content)) == 0;
+  const Descriptor file(::open((directory / kReportFile).c_str(), O_RDWR | O_CLOEXEC));
+  return ::posix_fallocate(file.get(), 0, std::ssize(content)) == 0 &&
+         ::pwrite(file.get(), content.data(), content.size(), 0) == std::ssize(content) &&
+         ::ftruncate(file.get(), std::ssize(content)) == 0;
 }
 
 std::string read_report_file(const std::filesystem::path& directory) {

@@ -66,6 +66,9 @@ struct AgentReport {
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.
 bool write_report(const std::filesystem::path& directory, const AgentReport& report);
+
+// For a full disk: it uses the last report's own blocks. Meanwhile a reader may see no report.
+bool overwrite_report(const std::filesystem::path& directory, const AgentReport& report);
 std::optional<AgentReport> read_report(const std::filesystem::path& directory);
 void remove_report(const std::filesystem::path& directory);  // but no other file of that name
 bool has_report_of_another_version(const std::filesystem::path& directory);

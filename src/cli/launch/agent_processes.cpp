@@ -43,6 +43,7 @@ AgentProcesses::AgentProcesses(bool one_group) : one_group_(one_group), buffer_(
 }
 
 AgentProcesses::~AgentProcesses() {
+  if (has_let_go_) return;
   for (const auto& [agent, group] : groups_) ::killpg(group, SIGKILL);
   const auto deadline = Time::clock::now() + kDyingTime;
   while (has_children() && Time::clock::now() < deadline) wait(kReapGap);
@@ -56,6 +57,8 @@ pid_t AgentProcesses::start(const std::vector<std::string>& command) {
   groups_[pid] = group.value_or(0) == 0 ? pid : *group;
   return pid;
 }
+
+void AgentProcesses::let_go() { has_let_go_ = true; }
 
 void AgentProcesses::kill_group_of(pid_t agent) { ::killpg(groups_.at(agent), SIGKILL); }
 

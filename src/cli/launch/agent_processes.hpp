@@ -23,6 +23,7 @@ class AgentProcesses {
 
   pid_t start(const std::vector<std::string>& command);
   void kill_group_of(pid_t agent);
+  void let_go();  // they outlive the launcher, as if it had been killed
   bool empty() const { return groups_.empty(); }
 
   // Relays messages for about this long, and returns early with the agents that have ended.
@@ -33,6 +34,7 @@ class AgentProcesses {
   std::map<pid_t, ProcessEnd> reap();
 
   bool one_group_;
+  bool has_let_go_ = false;
   std::map<pid_t, pid_t> groups_;  // by agent
   Descriptor messages_in_;
   Descriptor messages_out_;

@@ -101,8 +101,10 @@ std::vector<Host> read_host_file(const fs::path& path) {
 // The path is all that the host's shell gets to see.
 std::vector<std::string> polder_over_ssh(const std::string& ssh, const Host& host,
                                          std::string_view subcommand) {
-  std::vector<std::string> command = ssh_command(
-      ssh, host, {"-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"});
+  std::vector<std::string> command =
+      ssh_command(ssh, host,
+                  {"-T", "-oRemoteCommand=none", "-oBatchMode=yes", "-oConnectTimeout=10",
+                   "-oServerAliveInterval=5"});
   command.push_back(fmt::format(
       "exec '{}' {}", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')"),
       subcommand));

@@ -13,6 +13,7 @@
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/results/launcher_results.hpp"
+#include "cli/remote/run_ending.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -71,7 +72,10 @@ class RemoteRun {
   void start_stand_in(RemoteMachine& machine);
   void start_due_machines(const JobStatus& job);
   void signal_all(int number) const;
-  std::optional<Ending> find_ending(const JobStatus& job) const;
+  bool is_hidden(const JobStatus& job) const;
+  std::size_t stand_in_count() const;
+  bool have_most_ended() const;
+  remote::RunSight sight_of(const JobStatus& job) const;
   std::optional<Ending> find_failed_start() const;
   void note_silent_machines();
   JobStatus let_agents_exit(const Ending& ending);
@@ -86,6 +90,8 @@ class RemoteRun {
   Time heard_ = Time::clock::now();      // from a machine with a seat
   const Time began_ = Time::clock::now();
   Duration look_time_{};
+  bool has_started_ = false;
+  bool is_stopping_ = false;
   bool is_closing_ = false;  // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
@@ -131,6 +137,7 @@ void RemoteRun::note_saves(const JobStatus& job) {
   const bool has_started = std::ranges::any_of(
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
+  has_started_ |= has_started;
   if (has_started) saved_.reset();
   fleet_.has_save |= has_save;
   if (!has_started && (!is_finished || saved_)) return;
@@ -210,8 +217,15 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
     RemoteMachine& machine = machines_[slot];
     if (machine.stand_in != 0 || Time::clock::now() < machine.due) continue;
     if (machine.stand_in_exit && hints.empty()) continue;
-    leave_assignment(machine.directory, machine.stand_in_exit ? assignments_.again(slot, hints)
-                                                              : assignments_.first(slot));
+    try {
+      leave_assignment(machine.directory, machine.stand_in_exit ? assignments_.again(slot, hints)
+                                                                : assignments_.first(slot));
+    } catch (const std::system_error& error) {
+      if (!has_started_) throw;
+      terminal().say(error.what());  // a running job does not need this disk
+      on_end(machine, {.status = static_cast<int>(StandInExit::kNotStarted)});
+      continue;
+    }
     start_stand_in(machine);
   }
 }
@@ -245,30 +259,48 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
                             fmt::join(hosts, ", "))};
 }
 
-std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
-  if (job.ending) return job.ending;
-  const auto halt = [&](std::string reason, Remains remains) {
-    return Ending{Outcome::kHalted, std::move(reason), job.job_save, false, remains};
+// A report that has stopped coming tells nothing of the present, not even that no run has begun.
+bool RemoteRun::is_hidden(const JobStatus& job) const {
+  std::size_t silent = 0;
+  std::size_t heard = 0;
+  for (const MachineStatus& machine : job.machines) {
+    const bool is_silent = machine.paused || machine.out_of_reach;
+    if (is_silent && is_seated(job, machine.report.member.id)) return true;
+    silent += is_silent;
+    heard += is_awake(machine) || machine.exiting;
+  }
+  // After a stop, a stand-in only stays if it has an agent.
+  if (signals().ask_to_end()) silent = std::max(stand_in_count(), heard) - heard;
+  return 2 * silent > fleet_.machines;
+}
+
+std::size_t RemoteRun::stand_in_count() const {
+  return machines_.size() - std::ranges::count(machines_, 0, &RemoteMachine::stand_in);
+}
+
+remote::RunSight RemoteRun::sight_of(const JobStatus& job) const {
+  const auto has_ended_seated = [](const MachineStatus& machine) {
+    return machine.report.ending && machine.report.status.pod;
   };
-  const bool has_started = std::ranges::any_of(
-      job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
-  const bool is_stopping = signals().ask_to_end();
-  if (signals().kill || (is_stopping && !has_started))
-    return halt("it was interrupted", Remains::kSave);
-  if (!has_started) return find_failed_start();
-  const auto is_gone = [](const RemoteMachine& machine) { return machine.stand_in == 0; };
-  if (fleet_.is_lone && std::ranges::any_of(machines_, is_gone)) {
-    return halt("the job's only machine was lost", Remains::kUnseen);
-  }
-  const bool is_overdue = Time::clock::now() > heard_ + settings_.cut_off + kExitTime;
-  if (is_overdue && job.state == JobState::kUnknown) {
-    return Ending{Outcome::kUnknown, "the job's hosts are out of this machine's reach",
-                  job.job_save};
-  }
-  if (is_overdue || std::ranges::all_of(machines_, is_gone)) {
-    return halt("every machine was lost, or is out of reach", Remains::kUnseen);
-  }
-  return std::nullopt;
+  return {.reported = job.ending,
+          .is_members_word = std::ranges::any_of(job.machines, has_ended_seated),
+          .failed_start = has_started_ ? std::nullopt : find_failed_start(),
+          .job_save = job.job_save,
+          .has_started = has_started_,
+          .any_awake = std::ranges::any_of(job.machines, is_awake),
+          .is_hidden = is_hidden(job),
+          .is_lost = stand_in_count() < (fleet_.is_lone ? machines_.size() : 1),
+          .is_lone = fleet_.is_lone,
+          .is_overdue = Time::clock::now() > heard_ + settings_.cut_off + kExitTime,
+          .is_stopping = signals().ask_to_end(),
+          .is_interrupted = signals().kill};
+}
+
+bool RemoteRun::have_most_ended() const {
+  const auto is_unconfirmed = [](const RemoteMachine& machine) {
+    return machine.stand_in != 0 || machine.stand_in_exit == StandInExit::kIncomplete;
+  };
+  return 2 * std::ranges::count_if(machines_, is_unconfirmed) <= fleet_.machines;
 }
 
 void RemoteRun::note_silent_machines() {
@@ -347,12 +379,22 @@ Ending RemoteRun::run() {
   for (std::size_t slot = 0; slot < fleet_.slots.size(); ++slot)
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", slot)});
   for (JobStatus job;; job = look(kLookGap)) {
-    if (const std::optional<Ending> found = find_ending(job)) {
+    // A stop gets the whole cut-off time to reach the hosts.
+    if (signals().ask_to_end() && !std::exchange(is_stopping_, true)) heard_ = Time::clock::now();
+    const remote::RunSight sight = sight_of(job);
+    if (std::optional<Ending> found = find_ending(sight)) {
+      const bool tries_again = settings_.resumes_by_itself && !is_stopping_;
+      if (found->outcome == Outcome::kUnknown && !tries_again) {
+        processes_.let_go();
+        return *found;
+      }
       job = let_agents_exit(*found);
+      if (sight.is_hidden && sight.is_interrupted && !have_most_ended())
+        return remote::out_of_reach(job.job_save);
       note_earlier_finish(job);
       return check_results(job.ending.value_or(*found), job);
     }
-    if (signals().ask_to_end()) {
+    if (is_stopping_) {
       signal_all(SIGUSR1);
     } else {
       start_due_machines(job);

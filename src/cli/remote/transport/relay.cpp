@@ -46,6 +46,15 @@ std::string join_flag(const std::vector<Founder>& founders) {
   return fmt::format("--join={}", fmt::join(addresses, ","));
 }
 
+template <typename Message>
+Message understand(const std::string& bytes) {
+  try {
+    return decode<Message>(bytes);
+  } catch (const Malformed&) {
+    throw UsageError("it has another version of Polder");
+  }
+}
+
 class Relay {
  public:
   Relay(Wire& wire, Order order) : wire_(wire), order_(std::move(order)) {}
@@ -142,7 +151,7 @@ bool Relay::agent_is_alive() {
 
 void Relay::heed_requests(Duration patience) {
   for (const std::string& message : wire_.receive(patience).messages) {
-    std::visit([this](const auto& request) { take(request); }, decode<Request>(message));
+    std::visit([this](const auto& request) { take(request); }, understand<Request>(message));
     heard_ = Time::clock::now();
   }
 }
@@ -243,9 +252,7 @@ int run_relay() {
   while (messages.empty() && !wire.is_closed()) messages = wire.receive(1s).messages;
   if (messages.empty()) throw UsageError("`polder relay` is for `polder run` to start");
   try {
-    Relay(wire, decode<Order>(messages.front())).run();
-  } catch (const Malformed&) {
-    wire.send(News(Ended{"it has another version of Polder"}));
+    Relay(wire, understand<Order>(messages.front())).run();
   } catch (const std::runtime_error& error) {
     wire.send(News(Ended{error.what()}));
   }

@@ -26,7 +26,8 @@ constexpr Duration kIdleLookGap = 1s;  // a message or a signal cuts it short
 constexpr Duration kWritingLookGap = 2ms;
 constexpr Duration kDeliveryGap = 1s;
 constexpr Duration kFirstCallGap = 200ms;
-constexpr Duration kLongestCallGap = 30s;
+// Less than a launcher waits beyond the cut-off time, so that it outlasts any shorter outage.
+constexpr Duration kLongestCallGap = 3s;
 
 // Of silence: before calling again, before giving up with no launcher left, and after a kill.
 constexpr Duration kCallSilence = 60s;
@@ -60,6 +61,7 @@ class StandIn {
   void call(const Route& route);
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
   void report_delivery(Wire& wire);
+  bool is_dismissed() const;
   bool gives_up() const;
   void keep_bookmark() const;
   void take(const Placed& placed);
@@ -76,6 +78,7 @@ class StandIn {
   bool has_reported_ = read_report(directory_).has_value();
   bool has_started_ = false;  // the agent's run
   bool has_left_files_ = false;
+  bool has_named_disk_ = false;
   bool has_ended_ = false;
   std::string complaint_;  // the last, from the relay or from what runs it
 
@@ -134,7 +137,12 @@ void StandIn::take(const Report& report) {
   copy->host = host_name();
   copy->pid = ::getpid();
   copy->written = std::chrono::system_clock::now();
-  write_report(directory_, *copy);
+  const bool is_written = write_report(directory_, *copy) || overwrite_report(directory_, *copy);
+  if (!is_written && !std::exchange(has_named_disk_, true)) {
+    terminal().say(fmt::format(
+        "cannot note the news of {} in {}, so that host will seem out of reach. Make space there",
+        assignment_.host, directory_.string()));
+  }
   has_reported_ = true;
   has_started_ = copy->status.started;
 }
@@ -158,9 +166,14 @@ void StandIn::pass_on_signals(Wire& wire, std::set<int>& sent) const {
   pass_on(signals().kill, SIGKILL);
 }
 
+// A stop has nothing to reach on a host that has started no agent.
+bool StandIn::is_dismissed() const {
+  return signals().kill || (signals().stop && assignment_.order.disk.empty());
+}
+
 bool StandIn::gives_up() const {
   const Duration silence = Time::clock::now() - heard_;
-  return (signals().kill && silence > kLastSilence) ||
+  return (is_dismissed() && silence > kLastSilence) ||
          (silence > kOrphanSilence && !DirectoryLock::is_held(job_));
 }
 
@@ -175,7 +188,7 @@ void StandIn::call(const Route& route) {
   std::set<int> sent;
   while (!has_ended_ && !wire.is_closed() &&
          Time::clock::now() < std::max(began, heard_) + kCallSilence) {
-    if (signals().kill) killed = killed.value_or(Time::clock::now());
+    if (is_dismissed()) killed = killed.value_or(Time::clock::now());
     if (gives_up() && Time::clock::now() > killed.value_or(Time()) + last_patience) return;
     if (heard_ > began) {
       pass_on_signals(wire, sent);
@@ -217,7 +230,7 @@ StandInExit StandIn::run() {
     // A host that has come back since the last call may hold lines and files.
     if (gives_up() && !(signals().kill && has_reported_)) break;
   }
-  if (!complaint_.empty() && !signals().kill) {
+  if (!complaint_.empty() && !is_dismissed()) {
     terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));
   }
   if (!has_reported_) return StandInExit::kNotStarted;
@@ -241,7 +254,12 @@ bool leave_succession(const fs::path& directory, Assignment assignment) {
   assignment.order.disk = bookmark.disk;
   if (!bookmark.is_apart) assignment.order.collect.clear();
   assignment.order.offsets = bookmark.offsets;
-  write_durably(directory / kAssignmentFile, encode(assignment).header);
+  try {
+    write_durably(directory / kAssignmentFile, encode(assignment).header);
+  } catch (const std::system_error& error) {
+    terminal().say(error.what());
+    return false;
+  }
   return true;
 }
 

@@ -29,7 +29,7 @@ enum class StandInExit : std::uint8_t {
 void leave_assignment(const std::filesystem::path& directory, const Assignment& assignment);
 
 // For the successor of a stand-in that was killed: it finds the same agent, and goes on where that
-// one had got to. False if that one knew of no agent.
+// one had got to. False if that one knew of no agent, or if the disk refuses.
 bool leave_succession(const std::filesystem::path& directory, Assignment assignment);
 
 // SIGUSR1 stops the job, SIGTERM drains the agent, and SIGUSR2 kills it.

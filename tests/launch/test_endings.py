@@ -1,0 +1,101 @@
+"""A launcher ends a job only when the hosts or the user do, however its news of them lags."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from lab import HEAD, Ssh
+from launch.remote_processes import signal_relay
+from local_cluster import program, run, signal_processes, wait_until
+
+BLOCKED = "ipproto tcp dport 22 prohibit".split()
+
+
+@pytest.fixture
+def host_letters():
+    return "abc"
+
+
+@pytest.fixture
+def launch(lab, start_job, ticker):
+    (lab.work / "hosts").write_text("a\nb\nc\n")
+    ssh = Ssh(lab).command
+
+    def start(*options, login=""):
+        words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", f"{login} {ssh}"]
+        return start_job(words, *ticker.command, directory=lab.work / "job", prefix=lab.on(HEAD))
+
+    return start
+
+
+def is_running_on(lab, host):
+    status = run(*lab.on(host), program("polder"), "status", "--json", "--dir", "job/disk0")
+    return '"state":"running"' in status.stdout.replace(" ", "")
+
+
+def test_a_stop_reaches_a_job_whose_start_the_launcher_has_not_heard_of(lab, launch, ticker):
+    (lab.work / "login").write_text(
+        'case "$*" in *" c "*relay) until [ -e go ]; do sleep 0.1; done;; esac; exec "$@"'
+    )
+    job = launch(login="sh login")
+    wait_until(lambda: len(list(job.directory.glob("m?/status"))) == 2, "two hosts' reports")
+    stand_ins = [
+        pid for pid in job.processes() if "stand-in" in run("ps", "-wwo", "args=", pid).stdout
+    ]
+    signal_processes(stand_ins, signal.SIGSTOP)
+    (lab.work / "go").touch()
+    wait_until(lambda: all(is_running_on(lab, host) for host in "abc"), "the start")
+    job.launcher.terminate()
+    time.sleep(1)  # for the launcher to act on what it knows
+    signal_processes(stand_ins, signal.SIGCONT)
+    result = job.finish()
+    assert result.status == 75 and "asked to stop" in result.stderr
+    assert result.stdout.split() + ticker.finish(launch()) == ticker.LINES
+
+
+def test_a_job_that_is_out_of_sight_is_left_running(lab, launch, ticker):
+    job = launch("--cut-off-after", "8")
+    job.wait_for_superstep(2)
+    lab.run(HEAD, "ip", "rule", "add", *BLOCKED)
+    for host in "abc":
+        signal_relay(lab, host, "KILL")
+    assert job.finish().status == 69
+    assert job.status()["state"] == "unknown"
+    lab.run(HEAD, "ip", "rule", "del", *BLOCKED)
+    wait_until(lambda: job.status()["state"] == "running", "news of the job", 60)
+    ticker.release()
+    wait_until(lambda: not job.processes(), "the job's end")
+    assert job.stdout.split() == ticker.LINES
+
+
+def test_a_job_does_not_need_room_on_the_launchers_disk(lab, launch, ticker):
+    lab.run(HEAD, "sh", "-ec", "mkdir job; mount -t tmpfs -o size=2m none job")
+    job = launch("--cut-off-after", "5")
+    wait_until(lambda: job.stdout, "a line")
+    filling = "for n in $(seq 100); do cat /dev/zero >> job/filler; sleep 0.01; done"
+    lab.run(HEAD, "sh", "-c", filling)
+    enough = len(job.stdout.split()) + 100  # 20 s
+    wait_until(lambda: job.launcher.poll() or len(job.stdout.split()) > enough, "further lines")
+    assert job.launcher.poll() is None
+    lab.run(HEAD, "rm", "job/filler")
+    assert ticker.finish(job) == ticker.LINES
+
+
+def test_a_damaged_index_of_printed_lines_keeps_no_host_out(lab, launch, ticker):
+    job = launch()
+    job.wait_for_superstep(2)
+    job.launcher.terminate()
+    lines = job.finish().stdout.split()
+    for host in "abc":
+        os.truncate(lab.disk(host) / "job/disk0/output-offsets", 0)
+    again = launch()
+    assert lines + ticker.finish(again) == ticker.LINES
+    assert "cannot run" not in again.stderr
+
+
+def test_a_remote_command_in_the_users_ssh_settings_is_passed_over(lab, launch, ticker):
+    with (lab.folder / "ssh_config").open("a") as settings:
+        settings.write("Host *\n  RemoteCommand tmux\n")
+    assert ticker.finish(launch()) == ticker.LINES

@@ -32,12 +32,12 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
-    """Tests that run side by side get cores of their own, so that none stalls another."""
+    """Tests that run side by side are spread over the cores. Each has two, so that races show."""
     if lane := getattr(config, "workerinput", None):
         cores = sorted(os.sched_getaffinity(0))
         share = max(len(cores) // lane["workercount"], 1)
         first = int(lane["workerid"].removeprefix("gw")) * share % len(cores)
-        os.sched_setaffinity(0, cores[first:][:share])
+        os.sched_setaffinity(0, (cores[first:] + cores)[: max(share, 2)])
 
 
 @pytest.hookimpl(tryfirst=True)  # before xdist reads the groups

@@ -1,7 +1,8 @@
 // The books of `--collect` have no checksums, so whatever decodes must also be safe to use.
+#include "agent/results/books.hpp"
 #include "agent/results/manifest_update.hpp"
+#include "agent/results/request_file.hpp"
 #include "cli/remote/results/coverage.hpp"
-#include "cli/remote/results/deferred.hpp"
 #include "cli/remote/results/from_0_3.hpp"
 #include "cli/remote/results/history.hpp"
 #include "cli/remote/results/marks.hpp"
@@ -51,8 +52,9 @@ void import_from_0_3(std::string_view bytes) {
   Order order;
   order.scratch = folder.path() / "scratch";
   order.collect = folder.write("results/a", "a").parent_path();
-  const std::string key = key_of_folder(order.collect);
-  const std::filesystem::path owner = deferred_inboxes(order).parent_path() / "owner";
+  const std::string key = results::key_of_folder(order.collect);
+  const std::filesystem::path owner =
+      results::deferred_inboxes(order.scratch).parent_path() / "owner";
   folder.write(owner / "stay", std::string(28, '\0'));  // of job 0
   folder.write(owner / key / "own", bytes);
   folder.write(".polder-collected/" + key + "/book", bytes);

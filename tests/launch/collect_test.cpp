@@ -208,6 +208,14 @@ class SharedFolderTest : public CollectTest {
     hear(there_ / "file");
   }
 
+  void write_in_place(const std::string& content, std::uint64_t step) const {
+    write(file_, content);
+    results::Batch batch;
+    batch.add(fs::canonical(file_), {{job_.run, {}, {step}}});
+    seal(batch, {.folder = here_});
+    post_batch(LauncherManifest(here_, job_).directory() / "inbox", batch);
+  }
+
   void expect_a_race() const {
     EXPECT_THAT(collected(), ElementsAre(".polder-raced-1-file", "file"));
     EXPECT_EQ(read_file(file_), "by a tool");
@@ -244,6 +252,39 @@ TEST_F(SharedFolderTest, NoCopyReplacesAFileThatAToolHasOpen) {
   std::fstream tool(file_);
   collect();
   tool << "by a tool" << std::flush;
+  expect_a_race();
+}
+
+TEST_F(SharedFolderTest, ACompanionWhoseNoticeIsLateStays) {
+  write(here_ / "file.aux.xml", "by a worker");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file", "file.aux.xml"));
+}
+
+TEST_F(SharedFolderTest, AnEarlierWriteThatComesLastIsNoEdit) {
+  hear(there_ / "file", 4);
+  collect();
+  write_in_place("earlier", 3);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(file_), "copy");
+}
+
+TEST_F(SharedFolderTest, ALastVersionMayRepeatOlderBytes) {
+  collect();
+  write(file_, "between");
+  hear(there_ / "file", 2);
+  collect(false);
+  write_in_place("between", 1);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(file_), "copy");
+}
+
+TEST_F(SharedFolderTest, ARivalThatWasOverwrittenIsFetchedAgain) {
+  collect();
+  write_in_place("by a tool", 0);
+  collect();
   expect_a_race();
 }
 
@@ -442,6 +483,75 @@ TEST_F(CollectTest, AResumeFromOldDisksReplacesWhatALaterRunWrote) {
   begin_run(1);
   collect();
   EXPECT_EQ(read_file(here_ / "file"), "resumed");
+}
+
+// Two hosts that have both written one name.
+class TwoHostsTest : public CollectTest {
+ protected:
+  void write_on(const fs::path& host, const std::string& content, std::uint64_t step) {
+    order_.collect = host;
+    take_baseline(site_of(order_));
+    write(host / "file", content);
+    hear(host / "file", step);
+    collect();
+  }
+
+  void touch_on(const fs::path& host) {
+    order_.collect = host;
+    take_baseline(site_of(order_));
+    collect();
+    let_clocks_tick();
+    ::utimensat(AT_FDCWD, (host / "file").c_str(), nullptr, 0);
+    collect();
+  }
+
+  const fs::path other_ = top_ / "other";
+};
+
+TEST_F(TwoHostsTest, AnOldVersionThatIsTouchedDoesNotWin) {
+  write_on(there_, "early", 3);
+  write_on(other_, "late", 8);
+  begin_run(1);
+  touch_on(there_);
+  EXPECT_EQ(read_file(here_ / ".polder-raced-1-file"), "late");
+}
+
+TEST_F(TwoHostsTest, AToolThatRepeatsTheBytesOfAnEarlierRunStillRaces) {
+  write_on(there_, "the tool's", 3);
+  begin_run(1);
+  write_on(other_, "heard", 8);
+  touch_on(there_);
+  EXPECT_THAT(collected(), ElementsAre(".polder-raced-1-file", "file"));
+}
+
+TEST_F(TwoHostsTest, ACopyOfAFolderIsOrderedByItsPlaces) {
+  write_on(there_, "first", 1);
+  fs::copy(there_, other_, fs::copy_options::recursive);
+  for (const unsigned step : {2, 3, 4, 5}) write_on(there_, std::to_string(step), step);
+  write_on(other_, "last", 6);
+  EXPECT_EQ(read_file(here_ / "file"), "last");
+}
+
+TEST_F(TwoHostsTest, AFolderThatIsRestoredIsOrderedByItsPlaces) {
+  write_on(there_, "first", 1);
+  fs::copy(there_, other_, fs::copy_options::recursive);
+  for (const unsigned step : {2, 3, 4, 5}) write_on(there_, std::to_string(step), step);
+  fs::remove_all(there_);
+  fs::rename(other_, there_);
+  begin_run(1);
+  write_on(there_, "last", 6);
+  EXPECT_EQ(read_file(here_ / "file"), "last");
+}
+
+TEST_F(TwoHostsTest, AnotherJobsBytesAreNoEdit) {
+  write_on(there_, "forecast", 1);
+  begin_run(2);
+  write_on(there_, "trial", 1);
+  begin_run(1);
+  collect();
+  LauncherManifest(here_, job_).change("file", [](const NameSlot& slot) {
+    EXPECT_EQ(slot.history.judge(slot.file), Finding::kEditedStale);
+  });
 }
 
 TEST_F(CollectTest, ARenamedFolderBringsAllItsFiles) {

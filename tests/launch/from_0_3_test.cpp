@@ -6,7 +6,7 @@
 
 #include "agent/results/books.hpp"
 #include "agent/results/notices.hpp"
-#include "cli/remote/results/deferred.hpp"
+#include "agent/results/request_file.hpp"
 #include "cli/remote/results/marks.hpp"
 
 namespace polder::remote {
@@ -20,9 +20,9 @@ namespace fs = std::filesystem;
 class FromRelease03Test : public testing::Test {
  protected:
   FromRelease03Test() {
-    const fs::path owner = deferred_inboxes(order_).parent_path() / "owner";
+    const fs::path owner = results::deferred_inboxes(order_.scratch).parent_path() / "owner";
     post_bytes(owner / "stay", fixture("stay"));
-    post_bytes(owner / key_of_folder(order_.collect) / "own", fixture("own"));
+    post_bytes(owner / results::key_of_folder(order_.collect) / "own", fixture("own"));
     post_bytes(top_ / "job/.polder-uncollected/ledger/machine", fixture("debt"));
     post_bytes(top_ / "results/frame", "written after the last round");
   }

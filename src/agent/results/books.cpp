@@ -25,6 +25,11 @@ fs::path books_in(const fs::path& collected) {
 
 std::string hex_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
+std::string key_of_folder(const fs::path& folder) {
+  const std::string name = fs::absolute(folder / "").lexically_normal();
+  return hex_name(digest_of(std::as_bytes(std::span(name)))[0]);
+}
+
 void post_bytes(const fs::path& path, std::string_view bytes) {
   const std::string what = "cannot write " + path.string();
   fs::create_directories(path.parent_path());

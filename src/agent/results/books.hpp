@@ -16,6 +16,9 @@ std::filesystem::path books_in(const std::filesystem::path& collected);
 
 std::string hex_name(std::uint64_t id);
 
+// A file name, which is the same however the path is spelt.
+std::string key_of_folder(const std::filesystem::path& folder);
+
 // None if it is missing or damaged.
 template <class Value>
 std::optional<Value> load(const std::filesystem::path& path) try {

@@ -81,9 +81,13 @@ std::string HostManifest::last_update() const {
   return load<std::string>(directory_ / "updated").value_or("");
 }
 
+FileTime HostManifest::launch_time() const {
+  return stamp_of(baseline_folder(site_)).value_or(FileStamp()).modified;
+}
+
 // Of the jobs that have been at work here since this launch came, or one of the visits.
 Batch HostManifest::claims_of_others(const Visits& visits) const {
-  FileTime came = stamp_of(baseline_folder(site_)).value_or(FileStamp()).modified;
+  FileTime came = launch_time();
   for (const auto& [visitor, visit] : visits) came = std::min(came, visit.from);
   const fs::path top = fs::weakly_canonical(site_.folder);
   Batch claims;
@@ -100,7 +104,7 @@ Batch HostManifest::claims_of_others(const Visits& visits) const {
   return claims;
 }
 
-bool HostManifest::try_update(std::uint64_t run) const {
+bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   const std::optional<DirectoryLock> lock = DirectoryLock::try_take(directory_);
   if (!lock) return false;
   const std::vector<fs::path> batches = posted_in(inbox());
@@ -118,7 +122,9 @@ bool HostManifest::try_update(std::uint64_t run) const {
     throw std::runtime_error("a later launch has begun here");
   if (is_new_launch) update.begin_launch(load<Baseline>(baseline));
   if (run != 0) manifest.run = run;
-  update.enter(list_results(site_));
+  const Listing listing = list_results(site_);
+  if (watch == Watch::kLapsed && !is_new_launch) update.note_lapse(listing);
+  update.enter(listing);
   if (update.has_news()) store(directory_ / "manifest", manifest);
   if (is_new_launch) fs::resize_file(baseline, 0, gone);
   remove_batches(batches);
@@ -126,10 +132,10 @@ bool HostManifest::try_update(std::uint64_t run) const {
   return true;
 }
 
-void HostManifest::await_entry(const fs::path& batch, std::uint64_t run) const {
+void HostManifest::await_entry(const fs::path& batch, std::uint64_t run, Watch watch) const {
   keep_trying([&] {
     // An `open` asks the server of a network file system, where a `stat` may not.
-    return !std::ifstream(batch) || try_update(run);
+    return !std::ifstream(batch) || try_update(run, watch);
   });
 }
 

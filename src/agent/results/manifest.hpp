@@ -64,6 +64,9 @@ Listing list_results(const Site& site);
 // Before a launch's first agent there starts. Only the first call lists the folder.
 void take_baseline(const Site& site);
 
+// Whether an agent has been on the folder's host ever since the last update.
+enum class Watch : std::uint8_t { kKept, kLapsed };
+
 // All calls block, and throw std::runtime_error.
 class HostManifest {
  public:
@@ -74,13 +77,15 @@ class HostManifest {
 
   Manifest read() const;
   std::uint64_t serial() const;
+  FileTime launch_time() const;  // by the folder's own clock
 
   // Enters the inbox and whatever has changed. False if another process is doing so. `run` is zero
   // if the job was found finished.
-  bool try_update(std::uint64_t run) const;
+  bool try_update(std::uint64_t run, Watch watch = Watch::kKept) const;
 
   // Returns once an update has entered that batch. One update serves all who wait.
-  void await_entry(const std::filesystem::path& batch, std::uint64_t run) const;
+  void await_entry(const std::filesystem::path& batch, std::uint64_t run,
+                   Watch watch = Watch::kKept) const;
 
   // Changes with each update, also if that finds nothing.
   std::string last_update() const;

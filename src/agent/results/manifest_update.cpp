@@ -72,6 +72,23 @@ void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
   foreign = std::move(*baseline);
 }
 
+void ManifestUpdate::note_lapse(const Listing& listing) {
+  std::map<std::string_view, const ListedFile*> files;
+  for (const ListedFile& file : listing.files) files[file.name] = &file;
+  for (auto& [name, entry] : manifest_.entries) {
+    if (entry.state != State::kHeld) continue;
+    if (const ListedFile* const file = files[name]) {
+      if (notice_for(*file) || file->stamp.is_untouched_since(entry.stamp) ||
+          digest_of_start(folder_ / name, file->stamp.size) == entry.digest) {
+        continue;
+      }
+      manifest_.foreign.files[name] = file->stamp;
+    }
+    change_state(entry, State::kLost);
+    heard_.stays.clear();  // a tool may have written it, so they no longer vouch for their files
+  }
+}
+
 // The one use of a time stamp's value. It tells inputs from results behind a link that leads out of
 // the folder, where no baseline has looked, and it never overrules a write that was heard.
 bool ManifestUpdate::is_older_than_the_job(const FileStamp& stamp) const {
@@ -126,10 +143,11 @@ void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
     entry.is_sealed = was_explained || !notice->seals.empty();
     is_explained = was_explained || !entry.is_sealed ||
                    is_sealed_by(file.real, file.stamp, entry.digest, notice->seals);
-  } else if (old && (is_as_entered || is_late || old->place.run == manifest_.run)) {
+  } else if (old && (old->digest == entry.digest || is_late || old->place.run == manifest_.run)) {
     entry.place = old->place;
     entry.is_sealed = old->is_sealed;
-    is_explained = is_as_entered || !(old->is_sealed || old->place.is_open_ended);
+    is_explained = is_as_entered || !(old->is_sealed || old->place.is_open_ended ||
+                                      (!notice && old->place.run != manifest_.run));
   }
   if (is_explained) return;
   entry.place.is_open_ended = true;

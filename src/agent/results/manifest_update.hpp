@@ -17,7 +17,10 @@ class ManifestUpdate {
   // away. There is no baseline if the program has emptied the folder.
   void begin_launch(std::optional<Baseline> baseline);
 
-  // Whatever has changed since is.
+  // Nor was what has befallen an entered file unheard on a host with no agent, as in a power cut.
+  void note_lapse(const Listing& listing);
+
+  // Whatever else has changed is.
   void enter(const Listing& listing);
 
   bool has_news() const { return manifest_.serial == serial_; }

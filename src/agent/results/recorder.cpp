@@ -1,5 +1,7 @@
 #include "agent/results/recorder.hpp"
 
+#include "agent/results/books.hpp"
+
 namespace polder::results {
 namespace {
 
@@ -44,6 +46,10 @@ void Recorder::follow(const Status& status) {
   run_ = status.run;
   if (instructions_.mode == Mode::kCopied) manifest_.emplace(instructions_.site, *status.job);
   inbox_ = manifest_ ? manifest_->inbox() : inbox_in(instructions_.inboxes, *status.job);
+  const fs::path deferred = deferred_inboxes(instructions_.site.scratch);
+  deferred_inbox_ = inbox_in(deferred, *status.job);
+  if (instructions_.mode != Mode::kDeferred)
+    visits_ = visits_in(deferred, *status.job, instructions_.site.folder);
   listening_ = std::jthread([this] { listen(); });
   if (instructions_.mode != Mode::kDeferred) keeping_ = std::jthread([this] { keep_books(); });
 }
@@ -91,13 +97,31 @@ void Recorder::merge_own_batches(Batch& batch) {
   }
 }
 
+// A resume may collect another folder, in which the workers have written too.
+void Recorder::set_visits_aside() try {
+  const Batch batch{.stays = unposted_.stays, .visits = std::exchange(unposted_.visits, {})};
+  for (const auto& [machine, stay] : batch.stays) post(visits_ / hex_name(index(machine)), batch);
+} catch (const std::system_error&) {
+  return;  // that resume then takes this host to owe files
+}
+
+fs::path Recorder::post_unposted() try {
+  return post_batch(inbox_, unposted_);
+} catch (const std::system_error&) {
+  if (!unposted_.is_last) throw;
+  for (auto& [path, notice] : unposted_.notices) notice.left = stamp_of(path);
+  post_batch(deferred_inbox_, unposted_);  // it would end with the agent
+  throw;
+}
+
 // What the disk refuses is tried again with the next batch, so no stay overtakes its notices.
 void Recorder::post_notices() try {
   const std::scoped_lock lock(posting_);
   unposted_.add(listener_.take());
   const bool merges = !manifest_ && (unposted_.is_last || posted_.size() >= kMostBatches);
   if (merges) merge_own_batches(unposted_);
-  const fs::path file = post_batch(inbox_, unposted_);
+  if (instructions_.mode != Mode::kDeferred) set_visits_aside();
+  const fs::path file = post_unposted();
   unposted_ = {};
   if (merges) remove_batches(posted_);
   if (merges || manifest_) posted_.clear();

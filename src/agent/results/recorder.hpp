@@ -32,6 +32,8 @@ class Recorder {
  private:
   void listen();
   void post_notices();
+  void set_visits_aside();
+  std::filesystem::path post_unposted();
   void merge_own_batches(Batch& batch);
   void keep_books();
   void update_manifest();
@@ -49,6 +51,8 @@ class Recorder {
   // Set before the threads start.
   std::uint64_t run_ = 0;
   std::filesystem::path inbox_;
+  std::filesystem::path deferred_inbox_;
+  std::filesystem::path visits_;
   std::optional<HostManifest> manifest_;
 
   std::mutex posting_;  // for these two

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "agent/results/books.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::results {
 namespace {
@@ -30,6 +31,14 @@ bool is_collected(const fs::path& directory) {
 
 fs::path inbox_in(const fs::path& inboxes, JobId job) {
   return inboxes / hex_name(index(job)) / "inbox";
+}
+
+fs::path deferred_inboxes(const fs::path& scratch) {
+  return scratch / ("collected-" + std::to_string(::geteuid())) / host_name() / "jobs";
+}
+
+fs::path visits_in(const fs::path& inboxes, JobId job, const fs::path& collected) {
+  return inbox_in(inboxes, job).parent_path() / "visits" / key_of_folder(collected);
 }
 
 RequestFile::RequestFile(const fs::path& directory)

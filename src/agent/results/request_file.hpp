@@ -30,6 +30,13 @@ bool is_collected(const std::filesystem::path& directory);
 
 std::filesystem::path inbox_in(const std::filesystem::path& inboxes, JobId job);
 
+// For what a later launch is to enter. They are of this user and host alone.
+std::filesystem::path deferred_inboxes(const std::filesystem::path& scratch);
+
+// Among those: a batch for each agent of the runs that collected that folder, with its visits.
+std::filesystem::path visits_in(const std::filesystem::path& inboxes, JobId job,
+                                const std::filesystem::path& collected);
+
 // The agent counts up after each update of the manifest, and the relay follows after each round.
 // It is written in place. All calls block, and none fails: an agent stops waiting by itself.
 class RequestFile {

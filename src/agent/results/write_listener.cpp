@@ -98,8 +98,7 @@ void WriteListener::follow_workers() {
 }
 
 void WriteListener::extend_visit() {
-  if (instructions_.mode == Mode::kDeferred)
-    visits_[{stay_.run, {stay_.pod, stay_.view}}].include(FileTime::clock::now());
+  visits_[{stay_.run, {stay_.pod, stay_.view}}].include(FileTime::clock::now());
 }
 
 void WriteListener::close(bool ends_run) {

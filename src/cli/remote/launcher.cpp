@@ -98,6 +98,7 @@ class RemoteRun {
   // In --dir, until this run is known to have taken its place.
   std::optional<SavedElsewhere> saved_ = saved_elsewhere(options_, hosts_);
   Time held_since_ = Time::clock::now();  // the far future once the user knows
+  std::jthread noting_run_;               // the archive may be slow
   AgentProcesses processes_{false};
 };
 
@@ -115,6 +116,11 @@ JobStatus RemoteRun::look(Duration patience) {
   note_saves(job);
   mention_held_lines(job);
   if (results_) results_->follow(job);
+  for (const MachineStatus& machine : job.machines) {
+    const Status& status = machine.report.status;
+    if (noting_run_.joinable() || !status.job) continue;
+    noting_run_ = std::jthread(remote::note_run, options_, remote::JobRun{*status.job, status.run});
+  }
   return job;
 }
 

@@ -1,21 +1,21 @@
 #include "cli/remote/results/deferred.hpp"
 
-#include <fmt/core.h>
+#include <algorithm>
 
 #include "agent/results/books.hpp"
 #include "agent/results/request_file.hpp"
-#include "os/net/address.hpp"
 
 namespace polder::remote {
 
 namespace fs = std::filesystem;
 
-fs::path deferred_inboxes(const Order& order) {
-  return fs::path(order.scratch) / fmt::format("collected-{}", ::geteuid()) / host_name() / "jobs";
-}
-
 void move_deferred_notices(const Order& order, JobId job, const fs::path& inbox) {
-  const auto files = results::posted_in(results::inbox_in(deferred_inboxes(order), job));
+  const fs::path inboxes = results::deferred_inboxes(order.scratch);
+  std::vector<fs::path> files = results::posted_in(results::inbox_in(inboxes, job));
+  const fs::path own = results::visits_in(inboxes, job, order.collect);
+  for (const fs::path& visits : results::posted_in(own.parent_path())) {
+    if (visits != own) std::ranges::move(results::posted_in(visits), std::back_inserter(files));
+  }
   if (files.empty()) return;
   results::Batch batch = results::read_batches(files);
   fs::create_directories(inbox);

@@ -6,10 +6,7 @@
 
 namespace polder::remote {
 
-// As Instructions::inboxes. It is of this user and host alone.
-std::filesystem::path deferred_inboxes(const Order& order);
-
-// Throws std::system_error.
+// Also the visits of runs that collected another folder. Throws std::system_error.
 void move_deferred_notices(const Order& order, JobId job, const std::filesystem::path& inbox);
 
 }  // namespace polder::remote

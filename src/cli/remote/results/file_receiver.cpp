@@ -31,7 +31,7 @@ void remove_stale_previews(const fs::path& folder, const std::string& name,
                            const LauncherManifest& manifest) {
   for (const char* ending : kPreviewEndings) {
     const fs::path preview = folder / (name + ending);
-    if (fs::is_regular_file(preview) && !manifest.has(name + ending)) fs::remove(preview);
+    if (fs::is_regular_file(preview) && !manifest.may_have(name + ending)) fs::remove(preview);
   }
 }
 
@@ -128,7 +128,8 @@ bool FileReceiver::wants(const LauncherManifest& manifest, const Offer::Item& it
     if (slot.history.leaders.empty() && item.version.state == results::Entry::State::kRemoved)
       return;
     manifest.adopt_unheard(slot, item.version);
-    is_wanted = manifest.with(slot.history, item.version).wants(item.version, slot.file);
+    const History next = manifest.with(slot.history, item.version);
+    is_wanted = next.wants(item.version, slot.file) || next.lacks_rival(item.version, slot.file);
     if (!is_wanted) manifest.add(slot, item.version);
   });
   return is_wanted;
@@ -239,6 +240,10 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
     manifest.adopt_unheard(slot, version);
     const bool is_wanted = manifest.with(slot.history, version).wants(version, slot.file);
     manifest.add(slot, version);
+    if (slot.history.lacks_rival(version, slot.file)) {
+      std::ranges::find(slot.history.leaders, version.digest, &Version::digest)->kept_as =
+          keep_aside(draft_, slot.path, "raced").filename();
+    }
     if (!is_wanted || yield_to_rival(slot, draft_)) return;
     const std::optional<Digest> dropped = make_room(slot);
     if (slot.file != version.digest) {

@@ -98,10 +98,12 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest) {
       due.empty() ? Arrivals() : by_launchers_clock(manifest.arrivals);
   if (!arrivals) return;
   Offer next{job_, {}, *arrivals};
+  const FileTime came = manifest_.launch_time();
   for (const auto* named : due) {
     const auto& [name, entry] = *named;
-    const Version version{manifest.folder, entry.serial, entry.place, entry.digest,
-                          entry.rights,    entry.state,  order_.host};
+    Version version{manifest.folder, entry.serial, entry.place, entry.digest,
+                    entry.rights,    entry.state,  order_.host};
+    if (entry.place.is_open_ended && entry.stamp.modified > came) version.run = manifest.run;
     next.items.push_back({name, version, entry.stamp.inode});
     if (next.items.size() == kMostInOffer || named == due.back())
       offer(std::exchange(next, {job_}));

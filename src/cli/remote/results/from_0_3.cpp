@@ -110,7 +110,7 @@ Batch dues_of(const Order& order, const Visit& visit, const Ledger& ledger) {
 }  // namespace
 
 void import_dues(const Order& order, JobId job, const fs::path& inbox) {
-  for (const fs::path& owner : posted_in(deferred_inboxes(order).parent_path())) {
+  for (const fs::path& owner : posted_in(deferred_inboxes(order.scratch).parent_path())) {
     const std::optional<Visit> visit = load<Visit>(owner / "stay");
     const fs::path folder = owner / key_of_folder(order.collect);
     if (!visit || visit->job != job || fs::exists(folder / kImported)) continue;

@@ -13,11 +13,18 @@ using State = results::Entry::State;
 constexpr std::size_t kMostLeaders = 16;
 constexpr std::size_t kMostEarlier = 4096;
 
-// A folder has one file of a name, so its own order holds among its versions.
+// A folder has one file of a name, so its own order breaks a tie. It does no more than that, since
+// a copy or a backup of the folder repeats its serials.
 bool is_replaced_by(const Version& old, const Version& next) {
-  if (old.folder != next.folder) return precedes(old.place, next.place);
-  return old.folder == Version::kInPlace ? !precedes(next.place, old.place)
-                                         : old.serial <= next.serial;
+  if (precedes(old.place, next.place)) return true;
+  if (old.folder != next.folder || precedes(next.place, old.place)) return false;
+  return old.serial <= next.serial;
+}
+
+void remember(std::vector<std::uint64_t>& earlier, const Digest& digest) {
+  if (std::ranges::count(earlier, digest.front()) == 0) earlier.push_back(digest.front());
+  // A backup that is older still is known by the manifest inside it.
+  if (earlier.size() > kMostEarlier) earlier.erase(earlier.begin());
 }
 
 void note_views(results::Place& newest, const results::Place& place) {
@@ -49,6 +56,11 @@ std::vector<std::string> History::add(const Version& version) {
   };
   std::vector<std::string> needless;
   if (const auto better = std::ranges::find_if(leaders, makes_it_idle); better != leaders.end()) {
+    // It may have overwritten the winner's copy, and must not pass for an edit of that.
+    if (version.folder == Version::kInPlace && !place.is_open_ended &&
+        better->digest != version.digest) {
+      remember(earlier, version.digest);
+    }
     if (better->run != version.run) left_by.try_emplace(version.run, version.digest);
     // Its notice may have been on its way when an earlier version of these bytes was entered.
     std::erase_if(leaders, [&](const Version& leader) {
@@ -75,11 +87,8 @@ std::vector<std::string> History::add(const Version& version) {
 
 void History::note_copy(const Version& version, std::optional<Digest> replaced) {
   for (const std::optional<Digest>& old : {copied, replaced}) {
-    if (old && old != version.digest && std::ranges::count(earlier, old->front()) == 0)
-      earlier.push_back(old->front());
+    if (old && old != version.digest) remember(earlier, *old);
   }
-  // A backup that is older still is known by the manifest inside it.
-  if (earlier.size() > kMostEarlier) earlier.erase(earlier.begin(), earlier.end() - kMostEarlier);
   copied = version.digest;
   copied_rights = version.rights;
 }
@@ -110,6 +119,18 @@ Finding History::judge(std::optional<Digest> file) const {
   if (file == copied || std::ranges::count(earlier, file->front()) > 0) return Finding::kStale;
   if (!copied) return Finding::kForeign;
   return copied == winner()->digest ? Finding::kEdited : Finding::kEditedStale;
+}
+
+bool History::lacks_rival(const Version& version, std::optional<Digest> file) const {
+  if (version.state != State::kHeld || version.folder == Version::kInPlace || !winner() ||
+      version.digest == winner()->digest || version.digest == file) {
+    return false;
+  }
+  const auto is_kept = [&](const Version& leader) {
+    return leader.digest == version.digest && !leader.kept_as.empty();
+  };
+  return std::ranges::count(leaders, version.digest, &Version::digest) > 0 &&
+         std::ranges::none_of(leaders, is_kept);
 }
 
 bool History::wants(const Version& version, std::optional<Digest> file) const {

@@ -56,6 +56,8 @@ struct History {
 
   // Whether that version's bytes should take the place of the file.
   bool wants(const Version& version, std::optional<Digest> file) const;
+  // Whether they race with the winner, and lie neither under the name nor beside it.
+  bool lacks_rival(const Version& version, std::optional<Digest> file) const;
 
   bool operator==(const History&) const = default;
   POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, installed, left_by, newest,

@@ -97,6 +97,14 @@ void LauncherManifest::try_change(const std::string& name,
   slot.is_rewritten =
       slot.file && (!slot.stamp.may_have_same_bytes(known.stamp) || slot.file != known.digest);
   for (Version& leader : slot.history.leaders) leader = discounted(leader);
+  // Another job's bytes are no edit of this one's copy, of which nothing is left.
+  const auto has_replaced_copy = [&](const History& other) {
+    return other.job != job_.job && other.copied == slot.file;
+  };
+  if (slot.history.winner() && slot.history.judge(slot.file) == Finding::kEdited &&
+      std::ranges::any_of(known.histories, has_replaced_copy)) {
+    slot.history.copied = Digest();
+  }
   const std::optional<Digest> found = slot.file;
   change(slot);
   if (slot.history == before && slot.file == found) return;
@@ -117,14 +125,22 @@ Version LauncherManifest::discounted(Version version) const {
   return version;
 }
 
+// It was touched in a later run than its bytes were written, and that may have been a tool's write.
+Version LauncherManifest::placed(const History& history, Version version) const {
+  const Version* const winner = history.winner();
+  if (version.run > version.place.run && winner && winner->place.run == version.run)
+    version.place = {.run = version.run, .is_open_ended = true};
+  return discounted(std::move(version));
+}
+
 History LauncherManifest::with(History history, const Version& version) const {
-  history.add(discounted(version));
+  history.add(placed(history, version));
   return history;
 }
 
 void LauncherManifest::add(NameSlot& slot, const Version& version) const {
   std::error_code gone;
-  for (const std::string& kept : slot.history.add(discounted(version)))
+  for (const std::string& kept : slot.history.add(placed(slot.history, version)))
     fs::remove(slot.path.parent_path() / kept, gone);
   const Version* const winner = slot.history.winner();
   // It was put aside for a rival that has turned out to be earlier.
@@ -142,7 +158,11 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
     slot.history.note_copy(*winner, std::nullopt);
 }
 
-bool LauncherManifest::has(const std::string& name) const {
+bool LauncherManifest::may_have(const std::string& name) const {
+  const FileTime changed = stamp_of(folder_ / name).value_or(FileStamp()).changed;
+  for (const auto& [who, time] : load<Arrivals>(directory_ / kArrivalsFile).value_or(Arrivals())) {
+    if (time <= changed) return true;
+  }
   return std::ranges::any_of(
       read_bucket(file_of(names_, bucket_of(name)))[name].histories,
       [&](const History& history) { return history.job == job_.job && history.winner(); });

@@ -43,7 +43,9 @@ class LauncherManifest {
 
   std::vector<std::filesystem::path> settle(const Replacement& replacement) const;
 
-  bool has(const std::string& name) const;  // a version that the job has not removed
+  // Whether the job has a version that it has not removed, or the file has changed since a host
+  // that shares the folder came. Its notice may be on the way, or never come.
+  bool may_have(const std::string& name) const;
   std::vector<std::string> names() const;
 
   // What the hosts that share the folder have written.
@@ -59,6 +61,7 @@ class LauncherManifest {
  private:
   void try_change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
   Version discounted(Version version) const;
+  Version placed(const History& history, Version version) const;
   void add_in_place(const std::string& name, const results::Notice& notice) const;
 
   std::filesystem::path folder_;

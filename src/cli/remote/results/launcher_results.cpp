@@ -25,14 +25,28 @@ constexpr std::chrono::seconds kHoldTime{30};  // at least, of a file that a cop
 using Launch = std::pair<std::string, JobRun>;
 using FoundStays = std::pair<std::string, std::vector<Stay>>;  // after the manifest's directory
 
-// Each has an empty file for each run.
+constexpr const char* kAnyFolder = "any";
+
+// Each has an empty file for each run. Those of kAnyFolder end in the key of the run's own folder.
 std::vector<fs::path> lists_of_runs(const fs::path& directory, const fs::path& archive,
-                                    const fs::path& collect, JobId job) {
-  const fs::path list =
-      fmt::format(".polder-collected-runs/{}-{}", hex_name(index(job)), key_of_folder(collect));
+                                    std::string_view key, JobId job) {
+  const fs::path list = fmt::format(".polder-collected-runs/{}-{}", hex_name(index(job)), key);
   std::vector<fs::path> lists{directory / list};
   if (!archive.empty()) lists.push_back(archive / list);
   return lists;
+}
+
+void add_to(const std::vector<fs::path>& lists, const std::string& name) {
+  for (const fs::path& list : lists) {
+    try {
+      if (fs::exists(list / name)) continue;
+      create_directories_durably(list);
+      write_durably(list / name, "");
+      forget_old_entries(list.parent_path());
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
 }
 
 bool is_interim(const fs::path& folder, const fs::path& name) {
@@ -96,16 +110,13 @@ std::optional<JobRun> job_of_launch(const fs::path& directory, const std::string
 
 void note_run_apart(const fs::path& directory, const fs::path& archive, const fs::path& collect,
                     JobRun job) {
-  for (const fs::path& list : lists_of_runs(directory, archive, collect, job.job)) {
-    try {
-      if (fs::exists(list / hex_name(job.run))) continue;
-      create_directories_durably(list);
-      write_durably(list / hex_name(job.run), "");
-      forget_old_entries(list.parent_path());
-    } catch (const std::system_error&) {
-      continue;
-    }
-  }
+  add_to(lists_of_runs(directory, archive, key_of_folder(collect), job.job), hex_name(job.run));
+}
+
+void note_run(const RunOptions& options, JobRun job) {
+  const std::string key = options.collect.empty() ? "none" : key_of_folder(options.collect);
+  add_to(lists_of_runs(options.directory, options.archive, kAnyFolder, job.job),
+         fmt::format("{}-{}", hex_name(job.run), key));
 }
 
 LauncherResults::LauncherResults(const RunOptions& options, std::string launch)
@@ -119,8 +130,9 @@ LauncherResults::LauncherResults(const RunOptions& options, std::string launch)
 void LauncherResults::keep_stays() const try {
   const std::optional<Launch> last = load<Launch>(options_.directory / kLaunchFile);
   if (!last) return;
-  const LauncherManifest manifest(options_.collect, last->second);
-  if (runs_apart(last->second, manifest.stays()).empty()) return;
+  const JobRun job{last->second.job};  // with its run, any later one would count as given up
+  const LauncherManifest manifest(options_.collect, job);
+  if (runs_apart(job, manifest.stays()).empty()) return;
   manifest.enter_inbox();
   restore_stays(options_.directory, manifest);
   store(options_.directory / kStaysFile, FoundStays{manifest.directory(), manifest.stays()});
@@ -141,10 +153,15 @@ void LauncherResults::follow(const JobStatus& status) try {
 std::set<std::uint64_t> LauncherResults::runs_apart(JobRun job,
                                                     const std::vector<Stay>& stays) const {
   std::set<std::uint64_t> runs;
-  for (const fs::path& list :
-       lists_of_runs(options_.directory, options_.archive, options_.collect, job.job)) {
-    for (const fs::path& run : posted_in(list))
-      runs.insert(std::strtoull(run.filename().c_str(), nullptr, 16));
+  const std::string own = key_of_folder(options_.collect);
+  // Nobody has looked whether the hosts of a run that did not collect this folder shared it.
+  for (const char* key : {own.c_str(), kAnyFolder}) {
+    for (const fs::path& list : lists_of_runs(options_.directory, options_.archive, key, job.job)) {
+      for (const fs::path& run : posted_in(list)) {
+        if (!run.native().ends_with(own))
+          runs.insert(std::strtoull(run.filename().c_str(), nullptr, 16));
+      }
+    }
   }
   for (const Stay& stay : stays) runs.insert(stay.run);
   const LauncherManifest manifest(options_.collect, job);

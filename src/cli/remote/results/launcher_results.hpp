@@ -10,6 +10,9 @@
 
 namespace polder::remote {
 
+// For every run over ssh or Slurm, since a later one may collect what it has left on its hosts.
+void note_run(const RunOptions& options, JobRun job);
+
 class LauncherResults {
  public:
   LauncherResults(const RunOptions& options, std::string launch);

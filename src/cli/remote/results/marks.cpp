@@ -74,9 +74,4 @@ std::string destination_of(const fs::path& folder, const fs::path& name) {
   return lies_within(place, folder) ? fs::proximate(place, folder, nowhere) : place;
 }
 
-std::string key_of_folder(const fs::path& folder) {
-  const std::string name = fs::absolute(folder / "").lexically_normal();
-  return results::hex_name(digest_of(std::as_bytes(std::span(name)))[0]);
-}
-
 }  // namespace polder::remote

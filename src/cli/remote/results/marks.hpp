@@ -17,7 +17,4 @@ std::string draft_name(const std::string& mark);
 // Where `name` in `folder` leads, relative to the folder if that is within it. Empty for nowhere.
 std::string destination_of(const std::filesystem::path& folder, const std::filesystem::path& name);
 
-// A file name, which is the same however the path is spelt.
-std::string key_of_folder(const std::filesystem::path& folder);
-
 }  // namespace polder::remote

@@ -1,8 +1,10 @@
 #include "cli/remote/results/relay_results.hpp"
 
+#include "agent/disk/lock.hpp"
 #include "agent/results/books.hpp"
 #include "agent/results/request_file.hpp"
 #include "cli/remote/results/deferred.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::remote {
 namespace {
@@ -14,6 +16,18 @@ using Mode = results::Instructions::Mode;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kSendingLookGap = 1ms;
 constexpr Duration kSignGap = 100ms;  // between signs of life
+
+// Several agents may share a host, and several hosts a folder.
+bool may_be_watched(const Order& order, const results::HostManifest& manifest, JobRun job) {
+  for (const auto& [machine, known] : manifest.read().stays) {
+    if (known.second.run == job.run && known.second.host != order.host) return true;
+  }
+  return std::ranges::any_of(results::posted_in(order.scratch), [&](const fs::path& disk) {
+    const std::optional<AgentReport> report = read_report(disk);
+    return report && report->host == host_name() && job_in(*report) == job &&
+           DirectoryLock::is_held(disk);
+  });
+}
 
 }  // namespace
 
@@ -28,23 +42,35 @@ void RelayResults::show_life() const { wire_.send(News(Lines{Stream::kMessages, 
 // It lists the whole folder, which may take long. A signal is left unread, for the agent.
 void RelayResults::open_folder() {
   is_apart_ = is_apart_ && !fs::exists(fs::path(order_.collect) / order_.marker);
-  if (order_.collect.empty()) results::forget_old_entries(deferred_inboxes(order_));
+  results::forget_old_entries(results::deferred_inboxes(order_.scratch));
   if (!is_apart_) return;
-  auto listing = std::async(std::launch::async, [this] {
+  await([this] {
     take_baseline(site_of(order_));
-    if (order_.launched_job == JobId{}) return;
-    // What a lost agent has left unheard must not pass for a write of its successor's.
-    const results::HostManifest manifest(site_of(order_), order_.launched_job);
-    manifest.await_entry(results::post_batch(manifest.inbox(), {}), order_.launched_run);
+    if (order_.launched_job != JobId{})
+      enter_what_is_left({order_.launched_job, order_.launched_run});
   });
-  while (listing.wait_for(kSignGap) != std::future_status::ready) show_life();
-  listing.get();
+}
+
+void RelayResults::await(const std::function<void()>& task) const {
+  auto outcome = std::async(std::launch::async, task);
+  while (outcome.wait_for(kSignGap) != std::future_status::ready) show_life();
+  outcome.get();
+}
+
+// What a lost agent has left unheard must not pass for a write of its successor's.
+void RelayResults::enter_what_is_left(JobRun job) const {
+  using results::Watch;
+  const results::HostManifest manifest(site_of(order_), job.job);
+  const Watch watch = may_be_watched(order_, manifest, job) ? Watch::kKept : Watch::kLapsed;
+  manifest.await_entry(results::post_batch(manifest.inbox(), {}), job.run, watch);
 }
 
 void RelayResults::instruct(const fs::path& disk) const {
   results::Instructions instructions{is_apart_ ? Mode::kCopied : Mode::kShared, site_of(order_),
                                      LauncherManifest::jobs_in(order_.collect)};
-  if (order_.collect.empty()) instructions = {Mode::kDeferred, {}, deferred_inboxes(order_)};
+  if (order_.collect.empty())
+    instructions = {
+        Mode::kDeferred, {.scratch = order_.scratch}, results::deferred_inboxes(order_.scratch)};
   if (instructions.mode == Mode::kShared)
     instructions.clock_lead =
         results::clock_lead_at(fs::path(order_.collect) / order_.marker).least;
@@ -53,6 +79,14 @@ void RelayResults::instruct(const fs::path& disk) const {
 
 void RelayResults::take(JobRun job) {
   if (std::exchange(has_job_, true) || order_.collect.empty()) return;
+  if (is_apart_ && has_missed_end_) {
+    try {
+      await([&] { enter_what_is_left(job); });
+    } catch (const std::runtime_error& error) {
+      failure_ = error.what();
+      return;
+    }
+  }
   if (is_apart_) return void(files_.emplace(order_, job, disk_));
   try {
     const fs::path inboxes = LauncherManifest::jobs_in(order_.collect);
@@ -82,7 +116,7 @@ std::string RelayResults::take_leave(const std::function<void(Duration)>& heed_r
        is_apart_ && !has_job_ && Time::clock::now() < until; heed_requests(kLookGap)) {
     show_life();
   }
-  if (!files_) return "";
+  if (!files_) return failure_;
   files_->note_end_of_agent();
   for (Time sign_due; !wire_.is_closed(); heed_requests(pass_on())) {
     if (const std::optional<std::string> failure = files_->outcome()) return *failure;

@@ -21,7 +21,10 @@ class RelayResults {
   void instruct(const std::filesystem::path& disk) const;
   ResultsGreeting greeting() const { return {is_apart_}; }
 
-  void start(const std::filesystem::path& disk) { disk_ = disk; }
+  void start(const std::filesystem::path& disk, bool has_agent) {
+    disk_ = disk;
+    has_missed_end_ = !has_agent;
+  }
   void take(JobRun job);
   void take(const ResultsOrder& order);
   Duration pass_on();
@@ -32,12 +35,16 @@ class RelayResults {
 
  private:
   void show_life() const;
+  void await(const std::function<void()>& task) const;  // with signs of life
+  void enter_what_is_left(JobRun job) const;
 
   Wire& wire_;
   const Order& order_;
   std::filesystem::path disk_;
   bool is_apart_ = !order_.collect.empty();  // a stand-in that knows better calls with no folder
   bool has_job_ = false;
+  bool has_missed_end_ = false;  // the agent's
+  std::string failure_;          // for which nothing is sent
   std::optional<FileCourier> files_;
 };
 

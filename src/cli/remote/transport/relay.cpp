@@ -227,7 +227,7 @@ void Relay::run() {
   if (order_.only_surveys) return wire_.send(survey_scratch(order_.scratch));
   become_sole_relay(order_);
   order_.disk.empty() ? start_agent() : find_agent();
-  results_.start(disk_);
+  results_.start(disk_, agent_ != 0);
   while (agent_is_alive() && !wire_.is_closed()) {
     const bool is_busy = lines_.pass_on();
     if (const Time now = Time::clock::now(); now >= report_due_) pass_on_report(now);

@@ -24,6 +24,8 @@ void run(polder::Job& job, const Options& options) {
   };
   const auto approve = [&](const Problem& as_run, bool is_inherited) {
     scenario().problem.arrival_depth = as_run.arrival_depth;
+    scenario().problem.records = as_run.records;
+    scenario().problem.pipes = as_run.pipes;
     // A job cannot change its files, so it keeps what was accepted when it began.
     if (!is_inherited && !options.out.empty())
       gis().refuse_to_replace_inputs(scenario(), options.out);

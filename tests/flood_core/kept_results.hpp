@@ -12,7 +12,7 @@ namespace flood {
 struct FinalCell {
   float bed, depth, east, south, east_velocity, south_velocity;
   float greatest_depth, arrival_time, greatest_speed, greatest_hazard, peak_time, time_flooded,
-      breached_bed;
+      peak_height, breached_bed;
 };
 
 // What a forecast hands over.

@@ -48,12 +48,7 @@ def test_a_held_tide_has_known_levels_and_times(folder):
     expected = np.where(GROUND == NODATA, NODATA, is_flooded * 2000 * (0.7 - GROUND))
     np.testing.assert_allclose(flooded, expected, atol=1.4)
     [warning] = read_table(folder.out / "warnings.csv")
-    assert list(warning.values()) == ["500", "low", "700.45", "700.800000", "800"]
-
-
-@pytest.mark.parametrize("gap", [None, 3600])
-def test_a_warning_level_needs_frequent_reports(folder, gap):
-    assert "Set gauge_every" in folder.refusal(gauge() + "warning_level = 1\n", gauge_every=gap)
+    assert list(warning.values()) == ["450.4", "low", "700.45", "700.800000", "800"]
 
 
 @pytest.mark.parametrize("turns", range(4))

@@ -369,6 +369,7 @@ def test_a_second_river_needs_an_outflow_too(lab, slope, ridge, bumps):
 def test_a_valley_that_gets_only_rain_fills_behind_a_wall_as_behind_high_ground(lab):
     grid, scenario = two_valleys(0.002, 3)
     scenario |= dict(inflow=[], rain=[dict(rate=100, box=[0, 0, 1180, 410])], duration=1800)
+    scenario["outflow"] = [one | dict(spillway=True) for one in scenario["outflow"]]
     dam = (grid.x > 1180) & (grid.y > 205)
     wall, ground = (
         lab.run(grid, **scenario | dict(terrain=np.where(dam, top, scenario["terrain"]))).depth

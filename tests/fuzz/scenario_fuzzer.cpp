@@ -55,7 +55,7 @@ extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const Folder folder;
   if (!unpack(polder::fuzz::text_of(data, size), folder)) return -1;
-  passes<InputError>([&] { read_record(folder.path() / "forcing_used.csv"); });
+  passes<InputError>([&] { ForcingRecord(folder.path() / "forcing_used.csv").rows(); });
   ScenarioSource source{.file = folder.path() / "scenario.toml"};
   passes<InputError>(
       [&] { source.settings = read_members(folder.path() / "members.csv", {}).at(0).settings; });

@@ -61,6 +61,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
   arrival_time_ = add_record("arrival time");
   if (problem.records.peak_time) peak_time_ = add_record("peak time");
   if (problem.records.time_flooded) time_flooded_ = add_record("time flooded");
+  if (problem.records.peak_height) peak_height_ = add_record("peak height");
   if (problem.hazard == Hazard::kNone) return;
   has_hazard_ = true;
   greatest_speed_ = add_record("greatest speed");
@@ -91,7 +92,8 @@ Peaks Fields::peaks(const Slice& slice) const {
   const auto plane = [&](std::optional<polder::Record<float>> record) {
     return record ? plane_of(slice.update(*record), slice.owned()) : Plane<float>();
   };
-  return {plane(greatest_depth_), plane(arrival_time_), plane(peak_time_), plane(time_flooded_)};
+  return {plane(greatest_depth_), plane(arrival_time_), plane(peak_time_), plane(time_flooded_),
+          plane(peak_height_)};
 }
 
 HazardPeaks Fields::hazard_peaks(const Slice& slice) const {

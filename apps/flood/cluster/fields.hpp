@@ -60,6 +60,7 @@ class Fields {
   polder::Record<float> arrival_time_;
   std::optional<polder::Record<float>> peak_time_;
   std::optional<polder::Record<float>> time_flooded_;
+  std::optional<polder::Record<float>> peak_height_;
   bool has_hazard_ = false;
   polder::Record<float> greatest_speed_;
   polder::Record<float> greatest_hazard_;

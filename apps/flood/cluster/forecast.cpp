@@ -6,6 +6,7 @@
 #include "cluster/loading_notice.hpp"
 #include "cluster/meetings.hpp"
 #include "cluster/migration/predecessor.hpp"
+#include "cluster/migration/release_0_4.hpp"
 #include "cluster/outline.hpp"
 #include "cluster/scenario_digest.hpp"
 #include "cluster/stretch.hpp"
@@ -53,7 +54,7 @@ class Forecast {
       const Slice own = fields_.stencil().own(step);
       check_rain_grids(problem_, window_of(own.box()));
       read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
-      if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes);
+      if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes());
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);
     }
@@ -83,7 +84,7 @@ class Forecast {
     for (const polder::Step& outer : job_.supersteps()) {
       if (meetings_ && meetings_->catch_up(outer)) stretch_.reset();
       if (outer.number() > 0) clock = outer.get(clock_);
-      show_progress(clock.time());
+      show_progress(clock.standing_time());
       if (!clock.finished(problem_)) {
         take_stretch(clock);
         if (clock.ends_period(problem_)) end_period(outer, clock);
@@ -131,6 +132,7 @@ class Forecast {
     updates_ = Updates(std::exchange(whole_problem_, nullptr)());
     updates_.catch_up(taken);
     if (stretch_) stretch_->renew_model();
+    if (recorder_) recorder_->renew_gauges();
   }
 
   // A made-up forecast is one counted loop, from which the runtime can tell the time left.
@@ -233,16 +235,20 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   }
   // Saved state comes back as it was.
   const auto saved_digest =
-      job.state("scenario", digest_of_scenario(outline.hollow_problem(), keeps_results));
+      job.state("scenario", digest_of_scenario(outline.hollow_problem(), keeps_results) +
+                                migration::kMarkOfLaterJobs);
   const std::uint64_t digest = job.get(saved_digest);
   const auto whole_problem = [&] {
     const Problem& problem = commission.problem();
-    require_digest(problem, keeps_results, digest);
+    const bool is_of_0_4 =
+        !has_digest(problem, keeps_results, digest - migration::kMarkOfLaterJobs);
+    if (is_of_0_4) require_digest(problem, keeps_results, digest);
     Problem given = old ? migration::Predecessor::inherited(problem) : problem;
+    if (is_of_0_4) migration::declare_as_0_4(given);
     if (commission.approve) commission.approve(given, old != nullptr);
     return given;
   };
-  const bool is_hollow = is_shared && !leads_seat && !outline.has_structures;
+  const bool is_hollow = is_shared && !leads_seat && !outline.needs_all;
   Forecast forecast(job, commission, is_hollow ? outline.hollow_problem() : whole_problem(),
                     is_hollow ? whole_problem : std::function<Problem()>(),
                     old ? old->frame_chunk() : std::nullopt);

@@ -89,7 +89,10 @@ bool Meetings::take_news(const Step& outer) {
                                          recorded().size() < updates_.taken().size() + news.size());
   const std::vector<std::string> lines =
       announces ? updates_.describe(news) : std::vector<std::string>();
-  outer.append(taken_, news);
+  std::vector<FeedRow> rows = updates_.taken();
+  rows.insert(rows.end(), news.begin(), news.end());
+  // Only the editor needs the history, for its record.
+  outer.set(taken_, outer.rank() == kEditor ? std::move(rows) : updates_.without_replaced(rows));
   const bool has_changed = catch_up(outer);
   // No save has them yet, so they are on disk before anybody is told.
   if (announces && bulletins_) bulletins_().show_forcing(with_owed(updates_.taken()));

@@ -25,7 +25,7 @@ Outline Outline::of(const Problem& problem) {
           .has_peak_time = problem.records.peak_time,
           .has_time_flooded = problem.records.time_flooded,
           .has_requirements = !problem.requirements.empty(),
-          .has_structures = problem.structure_count() > 0};
+          .needs_all = problem.structure_count() > 0 || problem.records.peak_height};
 }
 
 Problem Outline::hollow_problem() const {

@@ -12,7 +12,7 @@ namespace flood {
 struct Outline {
   static Outline of(const Problem& problem);
 
-  // Has that outline, but no cells. Not if `has_structures`, whose cells all workers declare.
+  // Has that outline, but no cells. Not if it `needs_all`.
   Problem hollow_problem() const;
 
   std::uint64_t fingerprint = 0;
@@ -35,7 +35,7 @@ struct Outline {
   bool has_peak_time = false;
   bool has_time_flooded = false;
   bool has_requirements = false;
-  bool has_structures = false;
+  bool needs_all = false;  // of the problem for its declarations, as with structures
 };
 
 }  // namespace flood

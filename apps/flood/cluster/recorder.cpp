@@ -19,6 +19,7 @@ Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& field
       problem_(problem),
       fields_(fields),
       meters_(problem),
+      high_water_(problem),
       settled_(job.list<Ledger::Entry>("ledger")),
       collected_(job.list<Ledger::Entry>("collected ledgers")),
       mail_(job, "ledgers"),
@@ -26,19 +27,27 @@ Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& field
 
 void Recorder::start(const polder::Step& step, const Slice& own) {
   read_earlier_peaks(problem_, fields_.peaks(own), fields_.hazard_peaks(own));
-  record(own, fields_.water(own).depth, start_of(problem_), {});
+  const GroundView ground = meters_.breaches().lowered(fields_.ground(own), fields_.nodes(own),
+                                                       problem_.start_time, window_of(own.box()));
+  record(own, fields_.water(own).depth, start_of(problem_), {.bed = ground.bed});
   measure(own, start_of(problem_));
   settle(step, kLongAgo);
 }
 
 void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
-                      const Volumes& moved) {
+                      const Model::Outcome& outcome) {
   const Peaks peaks = fields_.peaks(slice);
   const Window cells = window_of(slice.owned()) & depth.window;
   record_times(problem_, tick, depth, peaks, cells);
   kernel::record_peaks(depth, peaks, cells, problem_.arrival_depth, static_cast<float>(tick.end()));
-  if (moved == Volumes{}) return;
-  noted_.note(slice.step(), [&](Ledger& noted) { noted.add_moved(tick.report, moved); });
+  if (problem_.records.peak_height)
+    record_heights(problem_, tick, fields_.ground(slice).bed, outcome.bed, depth, peaks, cells);
+  const Ledger levels = high_water_.at_gauges(tick, outcome.bed, depth, cells);
+  if (outcome.moved == Volumes{} && levels.empty()) return;
+  noted_.note(slice.step(), [&](Ledger& noted) {
+    noted.add_moved(tick.report, outcome.moved);
+    noted.add(levels);
+  });
 }
 
 void Recorder::measure(const Slice& slice, const Tick& tick) {
@@ -79,15 +88,19 @@ void Recorder::collect() const {
     step.set(settled_, {});
     return summed(std::move(entries));
   };
-  const auto take = [&](const polder::Step& step, const auto& all) {
-    step.append(collected_, all);
+  const auto take = [&](const polder::Step& step, std::vector<Ledger::Entry> all) {
+    std::ranges::copy(step.get(collected_), std::back_inserter(all));
+    step.set(collected_, summed(std::move(all)));
   };
   mail_.gather(give, take, summed);
 }
 
 Tables Recorder::tables(const polder::Step& step, const Clock& clock,
                         const std::vector<FeedRow>& forcing) const {
-  return {clock.time(), make_reports(problem_, step.get(collected_), clock.next_report()), forcing};
+  const std::vector<Ledger::Entry> entries = step.get(collected_);
+  Tables all{clock.time(), make_reports(problem_, entries, clock.next_report()), forcing};
+  all.warnings = warnings_in(problem_, entries, all.reports);
+  return all;
 }
 
 void Recorder::write(const GetResults& results, const Clock& clock,

@@ -7,7 +7,8 @@
 #include "cluster/result_writer.hpp"
 #include "cluster/step_notes.hpp"
 #include "core/clock.hpp"
-#include "core/ledger.hpp"
+#include "core/high_water.hpp"
+#include "core/model.hpp"
 
 namespace flood {
 
@@ -18,13 +19,16 @@ class Recorder {
  public:
   Recorder(polder::Job& job, const Problem& problem, const Fields& fields);
 
+  // For a problem that has been completed, before anything is recorded.
+  void renew_gauges() { high_water_ = HighWater(problem_); }
+
   // Sets the peaks of this worker's cells, and measures the first report.
   void start(const polder::Step& step, const Slice& own);
 
   // From any thread, for a slice's owned cells after `tick`. The second is for a tick that ends a
   // report, and reads the slice's water.
   void record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
-              const Volumes& moved);
+              const Model::Outcome& outcome);
   void measure(const Slice& slice, const Tick& tick);
 
   // Moves what those have noted for slices before the step `end` into private state. Their advance
@@ -60,6 +64,7 @@ class Recorder {
   const Problem& problem_;
   const Fields& fields_;
   StructureMeters meters_;
+  HighWater high_water_;
   polder::List<Ledger::Entry> settled_;
   polder::List<Ledger::Entry> collected_;
   EditorMail<Ledger::Entry> mail_;

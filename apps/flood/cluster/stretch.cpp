@@ -74,10 +74,10 @@ void Stretch::step_slice(const Slice& slice) {
         nodes);
   };
   fields_.network() ? fields_.network()->step(slice, std::ref(step_cells)) : step_cells({});
-  const auto& [found, moved, moving] = outcome;
+  const auto& [found, moved, moving, bed] = outcome;
   if (!problem_.time_step) note(slice, step.tick, found);
   if (!recorder_) return;
-  recorder_->record(slice, next.depth.part(moving), step.tick, moved);
+  recorder_->record(slice, next.depth.part(moving), step.tick, outcome);
   // Before the step, since a speed needs the cells around its own.
   if (problem_.hazard != Hazard::kNone)
     kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned & moving);
@@ -95,7 +95,7 @@ void Stretch::settle(const polder::Step& step, Index end) {
   Evidence found = step.get(found_);
   surveys_.take_before(end, [&](const Survey& noted) { found.survey = found.survey | noted; });
   soundings_.take_before(end, [&](const Soundings& noted) { found.depths += noted; });
-  if (terms(end - 1)) has_reached_(terms(end - 1)->tick.end());
+  if (problem_.time_step && terms(end - 1)) has_reached_(terms(end - 1)->tick.end());
   prepared_.erase(prepared_.begin(), prepared_.lower_bound(end));
   step.set(found_, found);
   if (recorder_) recorder_->settle(step, origin_, end);

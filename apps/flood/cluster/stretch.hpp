@@ -12,7 +12,7 @@ namespace flood {
 class Stretch {
  public:
   // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
-  // `has_reached` hears of each superstep's end.
+  // `has_reached` hears of each superstep's end, unless its steps may yet be taken back.
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Evidence> found, std::function<void(double time)> has_reached);
 

@@ -15,13 +15,12 @@ constexpr double kMostSpacing = 64;
 // Garratt (1977). The sea gets no rougher from about 26 m/s on.
 double drag_at(double speed) { return std::min(0.75e-3 + 0.067e-3 * speed, 2.5e-3); }
 
-// At least two nodes for each pixel.
 Index spacing_for(const AirPlan& plan) {
-  double most = kMostSpacing;
+  auto most = static_cast<Index>(kMostSpacing);
   for_each_value(plan, [&](const AirValue& value) {
-    if (value.grids) most = std::clamp(value.grids->pixel_size / 2, 1.0, most);
+    if (value.grids) most = std::min(most, widest_spacing_for(*value.grids));
   });
-  return static_cast<Index>(std::bit_floor(static_cast<std::size_t>(most)));
+  return most;
 }
 
 // A moment between two of some rising times.
@@ -39,6 +38,17 @@ struct Interval {
 };
 
 }  // namespace
+
+// At least two nodes for each pixel.
+Index widest_spacing_for(const AirGrids& grids) {
+  return static_cast<Index>(std::bit_floor(
+      static_cast<std::size_t>(std::clamp(grids.pixel_size / 2, 1.0, kMostSpacing))));
+}
+
+Window nodes_around(const Window& cells, Index spacing) {
+  return {cells.top / spacing, cells.left / spacing, (cells.bottom - 1) / spacing + 2,
+          (cells.right - 1) / spacing + 2};
+}
 
 float head_of(double pressure) {
   return static_cast<float>((pressure - kStandardPressure) *
@@ -106,8 +116,7 @@ std::shared_ptr<const Weather> Air::weather(const Tick& tick, const Window& cell
 }
 
 void Air::cover(const Window& cells) {
-  const Window needed{cells.top / spacing_, cells.left / spacing_,
-                      (cells.bottom - 1) / spacing_ + 2, (cells.right - 1) / spacing_ + 2};
+  const Window needed = nodes_around(cells, spacing_);
   if ((needed & nodes_) == needed) return;
   nodes_ = needed;
   grids_.clear();

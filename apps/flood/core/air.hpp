@@ -71,4 +71,8 @@ class Air {
   std::map<const AirValue*, Grids> grids_;
 };
 
+// Of the nodes at which a run reads these grids. Finer grids beside them make it less.
+Index widest_spacing_for(const AirGrids& grids);
+Window nodes_around(const Window& cells, Index spacing);
+
 }  // namespace flood

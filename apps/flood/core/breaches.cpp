@@ -20,6 +20,24 @@ Plane<float> copy_for_thread(const Plane<const float>& bed, const Window& cells)
 
 }  // namespace
 
+std::pair<double, double> gap_in(const Crest& crest, const Breach& breach) {
+  if (!breach.box) return {0, breach.takes(crest.face) ? 1 : 0};
+  if (!breach.cells.grown(1).contains(crest.face.row, crest.face.column)) return {};
+  std::pair<double, double> gap{0, 1};
+  for (const auto axis : {&GridPoint::row, &GridPoint::column}) {
+    const double way = crest.drawn[1].*axis - crest.drawn[0].*axis;
+    const double first = (*breach.box)[0].*axis - crest.drawn[0].*axis;
+    const double last = (*breach.box)[1].*axis - crest.drawn[0].*axis;
+    if (way != 0) {
+      gap.first = std::max(gap.first, std::min(first / way, last / way));
+      gap.second = std::min(gap.second, std::max(first / way, last / way));
+    } else if (first > 0 || last < 0) {
+      return {};
+    }
+  }
+  return gap;
+}
+
 float worn_down(const Breach& breach, float height, double seconds) {
   if (seconds <= 0 || height <= breach.bottom || height >= kWall) return height;
   if (seconds >= breach.duration) return breach.bottom;
@@ -79,14 +97,10 @@ GroundView Breaches::lowered(GroundView ground, const Nodes& nodes, double time,
   return ground;
 }
 
-float Breaches::lowered(const CellFace& face, float crest, const Nodes& nodes, double time) const {
-  for (std::size_t number = 0; number < first_nodes_.size(); ++number) {
-    const Breach& breach = problem_.breaches[number];
-    if (!breach.takes(face)) continue;
-    if (const auto start = start_of(number, nodes, face.row, face.column))
-      crest = worn_down(breach, crest, time - *start);
-  }
-  return crest;
+float Breaches::lowered(std::size_t breach, const CellFace& face, float crest, const Nodes& nodes,
+                        double time) const {
+  const auto start = start_of(breach, nodes, face.row, face.column);
+  return start ? worn_down(problem_.breaches[breach], crest, time - *start) : crest;
 }
 
 }  // namespace flood

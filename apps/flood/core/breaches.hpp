@@ -10,6 +10,10 @@ inline Window in_and_around(const Breach& breach, const Problem& problem) {
   return breach.cells.grown(1) & problem.grid();
 }
 
+// From where to where it lowers a crest, in shares of that crest's length. Neither, if the first is
+// not less.
+std::pair<double, double> gap_in(const Crest& crest, const Breach& breach);
+
 // What is left of a height, so long after the breach began.
 float worn_down(const Breach& breach, float height, double seconds);
 
@@ -31,7 +35,9 @@ class Breaches {
   // The ground of these cells at that time. Its bed may lie in this thread's memory, until the next
   // call.
   GroundView lowered(GroundView ground, const Nodes& nodes, double time, const Window& cells) const;
-  float lowered(const CellFace& face, float crest, const Nodes& nodes, double time) const;
+  // That of a crest in this breach.
+  float lowered(std::size_t breach, const CellFace& face, float crest, const Nodes& nodes,
+                double time) const;
 
   // That bed alone, for results. Absent if the problem has no breaches.
   Plane<const float> bed_at(double time, const GroundView& ground, const Nodes& nodes,

@@ -120,13 +120,13 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
     float* const greatest = peaks.greatest_depth.at(row, columns.first);
     float* const arrival = peaks.arrival_time.at(row, columns.first);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const Vector now = lanes.keep(load(depths + at));
-      const Vector peak = load(greatest + at);
+      const Vector now = lanes.read(depths + at);
+      const Vector peak = lanes.read(greatest + at);
       if (hn::AllFalse(Wide(), now > peak)) return;
       lanes.store(hn::Max(now, peak), greatest + at);
       const auto arrived = hn::And(peak < all(arrival_depth), now >= all(arrival_depth));
       if (hn::AllFalse(Wide(), arrived)) return;
-      lanes.store(hn::IfThenElse(arrived, all(time), load(arrival + at)), arrival + at);
+      lanes.store(hn::IfThenElse(arrived, all(time), lanes.read(arrival + at)), arrival + at);
     });
   }
 }
@@ -157,7 +157,8 @@ void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPe
       const Vector speed = hn::Sqrt(eastward * eastward + southward * southward) / depth;
       const Vector debris = hn::IfThenElse(depth > all(kDebrisDepth), half + half, half);
       const auto raise = [&](float* cells, Vector values) HWY_ATTR {
-        lanes.store(hn::Max(load(cells + at), hn::IfThenElseZero(counts, values)), cells + at);
+        lanes.store(hn::Max(lanes.read(cells + at), hn::IfThenElseZero(counts, values)),
+                    cells + at);
       };
       raise(speeds, speed);
       raise(hazards, depth * (speed + half) + debris);

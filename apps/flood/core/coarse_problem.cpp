@@ -110,7 +110,10 @@ class Coarsener {
       if (!coarse.crests.empty()) problem_.levees.push_back(std::move(coarse));
     }
     problem_.breaches = fine_.breaches;
-    for (Breach& breach : problem_.breaches) breach.cells = patches_of(breach.cells, side_);
+    for (Breach& breach : problem_.breaches) {
+      breach.cells = patches_of(breach.cells, side_);
+      breach.box.reset();
+    }
   }
 
  private:

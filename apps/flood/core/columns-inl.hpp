@@ -18,6 +18,7 @@ namespace flood::kernel::HWY_NAMESPACE {
 // The lanes of a vector that lie wholly in a box.
 struct AllLanes {
   static HWY_INLINE Vector keep(Vector values) { return values; }
+  static HWY_INLINE Vector read(const float* cells) { return load(cells); }
   static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
 };
 
@@ -28,6 +29,19 @@ struct SomeLanes {
                         hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
 
   HWY_INLINE Vector keep(Vector values) const { return hn::IfThenElseZero(mask, values); }
+  // The other lanes are zeros, and their cells are not touched.
+  HWY_INLINE Vector read(const float* cells) const {
+#if HWY_ARCH_X86
+    return hn::MaskedLoad(mask, Wide(), cells);
+#else  // where MaskedLoad reads all lanes
+    std::array<float, kLanes> lanes{};
+    for (Index lane = 0; lane < kLanes; ++lane) {
+      if (lane_bits(mask) >> lane & 1) lanes[lane] = cells[lane];
+    }
+    return load(lanes.data());
+#endif
+  }
+
   HWY_INLINE void store(Vector values, float* cells) const {
 #if HWY_ARCH_X86
     hn::BlendedStore(values, mask, Wide(), cells);

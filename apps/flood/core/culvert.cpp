@@ -39,8 +39,8 @@ double speed_after(double fall) { return std::sqrt(2 * scheme::kGravity * fall);
 
 }  // namespace
 
-double steady_flow(const Culvert& culvert, double head, double tail) {
-  if (head <= std::max(tail, 0.0)) return 0;
+Capacity capacity_of(const Culvert& culvert, double head) {
+  if (head <= 0) return {};
   const auto [area, perimeter] = wetted(culvert, head);
   const double as_weir = wetted(culvert, 2 * head / 3).area * speed_after(head / 3);
   const double as_orifice =
@@ -50,7 +50,7 @@ double steady_flow(const Culvert& culvert, double head, double tail) {
   const double unit_speed =
       speed_at_unit_slope(static_cast<float>(area / perimeter), culvert.manning * culvert.manning);
   const double friction = 2 * scheme::kGravity * culvert.length / (unit_speed * unit_speed);
-  return std::min(inlet, area * speed_after((head - tail) / (culvert.loss + friction)));
+  return {inlet, 2 * scheme::kGravity * area * area / (culvert.loss + friction)};
 }
 
 }  // namespace flood

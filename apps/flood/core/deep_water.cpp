@@ -119,8 +119,9 @@ class Waves {
           flow_per_answer * weight * (Lanes(load(answer + at)) - load(answer + beyond));
       const Face<Lanes> was{get(velocities(axis), at), get(flows(axis), at)};
       const Lanes velocity =
-          marked(was.velocity + more / face_depth(axis, at), is_odd(bits(was.velocity)));
-      const Lanes flow = with_grain(was.flow + more,
+          marked(within(was.velocity + more / face_depth(axis, at), Lanes(scheme::kMostSpeed)),
+                 is_odd(bits(was.velocity)));
+      const Lanes flow = with_grain(within(was.flow + more, Lanes(scheme::kMostFlow)),
                                     get(planes_.next.depth, at) + get(planes_.next.depth, beyond));
       const auto moves = abs(velocity) >= scheme::kLeastSpeed;
       put(pick(is_deep, only(moves, flow), was.flow), flows(axis).data + at);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/series.hpp"
+#include "core/window.hpp"
 
 namespace flood {
 
@@ -31,6 +32,15 @@ struct Feed {
   // over the ones before. Throws InputError.
   std::function<std::vector<RainGrid>(std::span<const double> versions, double duration)> grids;
   std::function<AirGrids(std::span<const double> versions, double duration)> air_grids;  // likewise
+  Window rained_on;  // by grids of rain
+
+  // The feeds of one live file take or refuse each of its versions together. Empty for others.
+  std::string live_file;
+
+  // What a record knows it by, beside its name: its key, and what the scenario states of its file.
+  std::string source;
+  double factor = 1;  // both are in its rows already
+  double offset = 0;
 
   bool has_versions() const { return grids || air_grids; }
 
@@ -50,6 +60,8 @@ struct FeedRow {
   std::uint64_t feed = 0;
   double time = 0;
   double value = 0;
+
+  bool operator==(const FeedRow&) const = default;
 };
 
 }  // namespace flood

@@ -22,9 +22,9 @@ void NotePeakTimes(const Plane<const float>& depth, const Peaks& peaks, const Wi
     const float* const greatest = peaks.greatest_depth.at(row, columns.first);
     float* const times = peaks.peak_time.at(row, columns.first);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const auto rises = lanes.keep(load(depths + at)) > load(greatest + at);
+      const auto rises = lanes.read(depths + at) > lanes.read(greatest + at);
       if (hn::AllFalse(Wide(), rises)) return;
-      lanes.store(hn::IfThenElse(rises, all(time), load(times + at)), times + at);
+      lanes.store(hn::IfThenElse(rises, all(time), lanes.read(times + at)), times + at);
     });
   }
 }
@@ -36,9 +36,32 @@ void AddWhereDeep(const Plane<const float>& depth, const Plane<float>& totals, c
     const float* const depths = depth.at(row, columns.first);
     float* const sums = totals.at(row, columns.first);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const auto is_deep = lanes.keep(load(depths + at)) >= all(least_depth);
+      const auto is_deep = lanes.read(depths + at) >= all(least_depth);
       if (hn::AllFalse(Wide(), is_deep)) return;
-      lanes.store(load(sums + at) + hn::IfThenElseZero(is_deep, all(seconds)), sums + at);
+      lanes.store(lanes.read(sums + at) + hn::IfThenElseZero(is_deep, all(seconds)), sums + at);
+    });
+  }
+}
+
+void RaiseHeights(const Problem& problem, const Plane<const float>& terrain,
+                  const Plane<const float>& bed, const Plane<const float>& depth,
+                  const Peaks& peaks, const Window& box, float time) {
+  const Columns columns(depth, box);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const Index column = columns.first + at;
+      const Lanes water = lanes.read(depth.at(row, column));
+      const Mask is_flooded = water >= problem.arrival_depth;
+      if (!any(is_flooded)) return;
+      const Lanes sunk = lanes.read(terrain.at(row, column)) - lanes.read(bed.at(row, column));
+      const Lanes height = pick(water == sunk, kLevelWithTerrain, water - sunk);
+      const Lanes peak = lanes.read(peaks.peak_height.at(row, column));
+      const Mask rises = both(is_flooded, either(peak == 0.0F, height > peak));
+      if (!any(rises)) return;
+      lanes.store(pick(rises, height, peak).values, peaks.peak_height.at(row, column));
+      if (!problem.records.peak_time) return;
+      float* const times = peaks.peak_time.at(row, column);
+      lanes.store(pick(rises, time, lanes.read(times)).values, times);
     });
   }
 }
@@ -52,14 +75,24 @@ namespace kernel {
 
 HWY_EXPORT(NotePeakTimes);
 HWY_EXPORT(AddWhereDeep);
+HWY_EXPORT(RaiseHeights);
 
 }  // namespace kernel
+
+void record_heights(const Problem& problem, const Tick& tick, const Plane<const float>& terrain,
+                    const Plane<const float>& bed, const Plane<const float>& depth,
+                    const Peaks& peaks, const Window& box) {
+  using namespace kernel;
+  if (box.empty()) return;
+  HWY_DYNAMIC_DISPATCH(RaiseHeights)
+  (problem, terrain, bed, depth, peaks, box, static_cast<float>(tick.end()));
+}
 
 void record_times(const Problem& problem, const Tick& tick, const Plane<const float>& depth,
                   const Peaks& peaks, const Window& box) {
   using namespace kernel;
   if (box.empty()) return;
-  if (problem.records.peak_time)
+  if (problem.records.peak_time && !problem.records.peak_height)
     HWY_DYNAMIC_DISPATCH(NotePeakTimes)(depth, peaks, box, static_cast<float>(tick.end()));
   if (!problem.records.time_flooded) return;
   // A step counts the whole seconds that it passes, of which a float adds up 194 days exactly.

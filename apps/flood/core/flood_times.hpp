@@ -10,4 +10,13 @@ namespace flood {
 void record_times(const Problem& problem, const Tick& tick, const Plane<const float>& depth,
                   const Peaks& peaks, const Window& box);
 
+// As Peaks::peak_height holds a level that is exactly the terrain's.
+inline constexpr float kLevelWithTerrain = std::numeric_limits<float>::min();
+
+// For a problem that records the peaks' heights, whose times then go by those. `bed` is the ground
+// as `tick` had it.
+void record_heights(const Problem& problem, const Tick& tick, const Plane<const float>& terrain,
+                    const Plane<const float>& bed, const Plane<const float>& depth,
+                    const Peaks& peaks, const Window& box);
+
 }  // namespace flood

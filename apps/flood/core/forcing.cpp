@@ -110,6 +110,11 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
       if (level.reference_pressure) dose.levels.back() += head_of(*level.reference_pressure);
     }
   }
+  const auto is_near = [&](const LevelEdge& edge) { return !(edge.cells & cells).empty(); };
+  if (!supplies_.empty() && std::ranges::any_of(open_edges_, is_near)) {
+    if (!river_head_) river_head_.emplace(problem_, open_edges_);
+    dose.river_head = river_head_->at(tick.end(), dose.levels);
+  }
   return dose;
 }
 
@@ -141,7 +146,8 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
     const auto outside = [&](CoastPlace place, Index row, Index column) {
       return depth_at_level(dose, ground, place, row, column);
     };
-    moved.level = radiate(open_edges_, dose.step, std::ref(outside), old, depth, box);
+    moved.level =
+        radiate(open_edges_, dose.step, std::ref(outside), dose.river_head, old, depth, box);
   }
   moved.level += hold_levels(dose, ground, depth, box);
   return moved;

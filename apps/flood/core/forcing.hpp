@@ -31,6 +31,7 @@ class Forcing {
     std::shared_ptr<const Drains> drains;
     std::vector<float> levels;               // at the points of all levels
     std::shared_ptr<const Weather> weather;  // null with no wind, pressure or Coriolis
+    float river_head = 0;                    // as RiverHead gives it
   };
 
   // It may be applied only to `cells`. Throws InputError.
@@ -78,6 +79,7 @@ class Forcing {
   Air air_;
   std::vector<LevelEdge> held_edges_;
   std::vector<LevelEdge> open_edges_;
+  std::optional<RiverHead> river_head_;  // once one of those has been near
   // By point, 1 if its level follows the air's pressure, or else 0. Empty if none does.
   std::vector<float> follows_pressure_;
 };

@@ -137,6 +137,8 @@ void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const Hazard
   if (earlier.arrival_time) read_into(peaks.arrival_time, earlier.arrival_time);
   if (earlier.peak_time) read_into(peaks.peak_time, earlier.peak_time);
   if (earlier.time_flooded) read_into(peaks.time_flooded, earlier.time_flooded);
+  if (earlier.peak_height && problem.records.peak_height)
+    read_into(peaks.peak_height, earlier.peak_height);
   if (earlier.greatest_speed) read_into(hazards.speed, earlier.greatest_speed);
   if (earlier.greatest_hazard) read_into(hazards.hazard, earlier.greatest_hazard);
 }

@@ -1,5 +1,7 @@
 #include "core/ledger.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -16,6 +18,45 @@ namespace {
 using EachVolume = std::array<Volume, sizeof(Volumes) / sizeof(Volume)>;
 constexpr std::size_t kStored = std::tuple_size_v<EachVolume>;
 constexpr std::size_t kFirstGauge = kStored + 1;
+// Far beyond those, and all under report 0, each gauge has an item for its peak and its warning.
+constexpr std::size_t kFirstGreatest = 1U << 31;
+
+std::size_t peak_item(std::size_t gauge) { return kFirstGreatest + 2 * gauge; }
+std::size_t warning_item(std::size_t gauge) { return peak_item(gauge) + 1; }
+
+void combine(std::size_t item, Volume& total, Volume more) {
+  total = item < kFirstGreatest ? total + more : std::max(total, more);
+}
+
+// An earlier time makes a greater amount, and a higher level a far greater one.
+constexpr std::uint32_t kSign = 1U << 31;
+
+Volume amount_of(float level, double time) {
+  const auto bits = std::bit_cast<std::uint32_t>(level);
+  return Volume{(bits & kSign) != 0 ? ~bits : bits | kSign} << 64 |
+         ~std::bit_cast<std::uint64_t>(time);
+}
+
+double time_in(Volume amount) { return std::bit_cast<double>(~static_cast<std::uint64_t>(amount)); }
+
+float level_in(Volume amount) {
+  const auto bits = static_cast<std::uint32_t>(amount >> 64);
+  return std::bit_cast<float>((bits & kSign) != 0 ? bits ^ kSign : ~bits);
+}
+
+// Rounding makes under a millionth. An earlier run's error is not this one's.
+void check_balance(std::span<const Report> reports) {
+  constexpr double kMostError = 1e-3;
+  const Balance& last = reports.back().balance;
+  double water = last.inflow + last.rain + std::abs(last.level);
+  for (const Report& report : reports) water = std::max(water, report.balance.stored);
+  const double error = last.error() - reports.front().balance.error();
+  if (std::abs(error) <= kMostError * water) return;
+  throw InputError(fmt::format(
+      "the water balance does not close: by {:.12g} s the model has {} {:.4g} of {:.4g} m3, so its "
+      "results would be wrong. This is a fault in the model. Please report it with the scenario",
+      reports.back().time, error > 0 ? "made" : "lost", std::abs(error), water));
+}
 
 Volume flow_through(const Line& line, const WaterView& water, const Window& window) {
   Volume total = 0;
@@ -78,10 +119,10 @@ Report make_report(const Problem& problem, std::size_t number, std::span<const V
 
 }  // namespace
 
-bool Ledger::Entry::is_reading() const { return item >= kStored; }
+bool Ledger::Entry::is_reading() const { return item >= kStored && item < kFirstGreatest; }
 
 void Ledger::add(std::size_t report, std::size_t item, Volume amount) {
-  if (amount != 0) amounts_[{report, item}] += amount;
+  if (amount != 0) combine(item, amounts_[{report, item}], amount);
 }
 
 void Ledger::add_moved(std::size_t report, const Volumes& moved) {
@@ -93,6 +134,14 @@ void Ledger::add_stored(std::size_t report, Volume stored) { add(report, kStored
 
 void Ledger::add_gauge(std::size_t report, std::size_t gauge, const GaugeReading& reading) {
   add(report, kFirstGauge + gauge, std::bit_cast<std::uint64_t>(reading));
+}
+
+void Ledger::add_level(std::size_t gauge, float level, double time) {
+  add(0, peak_item(gauge), amount_of(level, time));
+}
+
+void Ledger::add_warning(std::size_t gauge, double time) {
+  add(0, warning_item(gauge), amount_of(0, time));
 }
 
 void Ledger::add_readings(std::size_t report, const Problem& problem, const StructureMeters& meters,
@@ -107,7 +156,7 @@ void Ledger::add_readings(std::size_t report, const Problem& problem, const Stru
       for (const Volume faces : faces_in(window, problem.gauges[gauge], water))
         add(report, item++, faces);
     }
-    const auto& [name, row, column] = problem.gauges[gauge];
+    const auto& [name, row, column, warning_level] = problem.gauges[gauge];
     if (!window.contains(row, column)) continue;
     const float depth = *water.depth.at(row, column);
     add_gauge(report, gauge, {depth, *ground.bed.at(row, column) + depth});
@@ -119,7 +168,7 @@ void Ledger::add_readings(std::size_t report, const Problem& problem, const Stru
 }
 
 void Ledger::add(const Ledger& other) {
-  for (const auto& [place, amount] : other.amounts_) amounts_[place] += amount;
+  for (const auto& [place, amount] : other.amounts_) combine(place.second, amounts_[place], amount);
 }
 
 std::vector<Ledger::Entry> Ledger::entries(Index period) const {
@@ -138,7 +187,7 @@ std::vector<Ledger::Entry> summed(std::vector<Ledger::Entry> entries) {
   std::vector<Ledger::Entry> sums;
   for (const Ledger::Entry& entry : entries) {
     if (!sums.empty() && place(sums.back()) == place(entry)) {
-      sums.back().amount += entry.amount;
+      combine(entry.item, sums.back().amount, entry.amount);
     } else {
       sums.push_back(entry);
     }
@@ -153,14 +202,44 @@ std::vector<Report> make_reports(const Problem& problem, std::span<const Ledger:
       first_of_structures(problem) + StructureMeters::kAmountsOfEach * problem.structure_count();
   std::vector<Volume> amounts(count * items);
   for (const Ledger::Entry& entry : entries) {
-    if (entry.report < count) amounts[entry.report * items + entry.item] += entry.amount;
+    if (entry.report < count && entry.item < kFirstGreatest)
+      amounts[entry.report * items + entry.item] += entry.amount;
   }
   std::vector<Report> reports;
   for (std::size_t number = 0; number < count; ++number) {
     reports.push_back(make_report(problem, number, {&amounts[number * items], items},
                                   number == 0 ? problem.earlier.totals : reports.back().totals));
   }
+  if (count > 0) check_balance(reports);
   return reports;
+}
+
+// The reports count too, since they are all that a save of 0.4.0 or earlier has of its steps.
+std::vector<Warning> warnings_in(const Problem& problem, std::span<const Ledger::Entry> entries,
+                                 std::span<const Report> reports) {
+  std::map<std::size_t, Volume> greatest;
+  const auto raise = [&](std::size_t item, Volume amount) {
+    combine(item, greatest[item], amount);
+  };
+  for (const Ledger::Entry& entry : entries) {
+    if (entry.item >= kFirstGreatest) raise(entry.item, entry.amount);
+  }
+  std::vector<Warning> warnings;
+  for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
+    const std::optional<double> warning_level = problem.gauges[gauge].warning_level;
+    if (!warning_level) continue;
+    for (const Report& report : reports) {
+      const GaugeReading& reading = report.gauges[gauge];
+      if (!reading.is_wet() || reading.level < *warning_level) continue;
+      raise(peak_item(gauge), amount_of(reading.level, report.time));
+      raise(warning_item(gauge), amount_of(0, report.time));
+    }
+    if (!greatest.contains(warning_item(gauge))) continue;
+    const Volume peak = greatest[peak_item(gauge)];
+    warnings.push_back(
+        {gauge, time_in(greatest[warning_item(gauge)]), level_in(peak), time_in(peak)});
+  }
+  return warnings;
 }
 
 }  // namespace flood

@@ -16,47 +16,118 @@ float conductance(float coefficient, float high, float low) {
                              : squared * high * high * high / (high - low);
 }
 
+// A part of a piece as it is now, and no lower than the ground on either side.
+struct Sill {
+  float height;
+  float coefficient;
+};
+
+// The squared speed at which water enters a cell.
+float squared_entry(const WaterView& old, Index row, Index column) {
+  const float x =
+      std::max({*old.east_velocity.at(row, column - 1), -*old.east_velocity.at(row, column), 0.0F});
+  const float y = std::max(
+      {*old.south_velocity.at(row - 1, column), -*old.south_velocity.at(row, column), 0.0F});
+  return x * x + y * y;
+}
+
+// The velocity head of the water that runs at a piece. A current along the levee does not count,
+// nor does speed that the water has only gained at the face itself.
+float approach_head(const WaterView& old, const Levees::Piece& piece, float velocity) {
+  if (velocity == 0) return 0;
+  const float across = velocity / std::min(piece.length, 1.0F);
+  const float entry = velocity < 0 ? squared_entry(old, piece.next_row(), piece.next_column())
+                                   : squared_entry(old, piece.row, piece.column);
+  return std::min(across * across, entry) * scheme::kHeadPerSquaredSpeed;
+}
+
 // The water over the crest has inertia, and loses the head that the weir's formula needs for its
 // flow. So a steady flow is the formula's, which by itself would swing where the levels meet.
-FaceState over_crest(const scheme::Coefficients& step, float coefficient, float crest,
-                     WaterColumn here, WaterColumn next, float old_flow) {
-  const auto head_of = [&](WaterColumn cell) {
+FaceState over_crest(const scheme::Coefficients& step, std::span<const Sill> sills,
+                     WaterColumn here, WaterColumn next, float old_flow, float approach) {
+  const auto head_of = [](WaterColumn cell, float crest) {
     return std::max(cell.depth - (crest - cell.bed), 0.0F);
   };
-  const float high = std::max(head_of(here), head_of(next));
-  if (high < step.dry_depth) return {};
-  const float moving = step.deep.short_steps > 0 ? std::min(high, step.deep.common_depth) : high;
-  const float pull = step.gravity * moving;
-  const float pushed = old_flow + pull * (head_of(here) - head_of(next));
-  const WaterColumn giver = pushed < 0 ? next : here;
-  const float head = head_of(giver);
-  if (head < step.dry_depth) return {};
+  const float lowest = std::ranges::min(sills, {}, &Sill::height).height;
+  const float deepest = std::max(head_of(here, lowest), head_of(next, lowest));
+  if (deepest < step.dry_depth) return {};
 
-  const float drag = pull / conductance(coefficient, high, std::min(head_of(here), head_of(next)));
-  const float braked = std::abs(pushed) / (0.5F + std::sqrt(0.25F + drag * std::abs(pushed)));
-  const float flow = std::copysign(std::min(braked, coefficient * head * std::sqrt(head)), pushed);
+  float root = 0;               // of the conductance
+  std::array<float, 2> free{};  // the flows from here and from the next
+  float lift = 0;
+  for (const auto& [crest, coefficient] : sills) {
+    std::array heads{head_of(here, crest), head_of(next, crest)};
+    float& upstream = heads[old_flow < 0 ? 1 : 0];
+    // No more than the critical flow of that depth has.
+    const float more = std::min(approach, upstream / 2);
+    upstream += more;
+    lift = std::max(lift, more);
+    root += std::sqrt(conductance(coefficient, std::ranges::max(heads), std::ranges::min(heads)));
+    for (const int side : {0, 1}) free[side] += coefficient * heads[side] * std::sqrt(heads[side]);
+  }
+  const float squared = root * root;
+  if (squared < std::numeric_limits<float>::min()) return {};
+
+  // The approach makes up for the loss at most, so no coefficient lets a weir drive its river.
+  lift = std::copysign(std::min(lift, old_flow * old_flow / squared), old_flow);
+  const float moving =
+      step.deep.short_steps > 0 ? std::min(deepest, step.deep.common_depth) : deepest;
+  const float pull = step.gravity * moving;
+  const float pushed = old_flow + pull * ((head_of(here, lowest) - head_of(next, lowest)) + lift);
+  const WaterColumn giver = pushed < 0 ? next : here;
+  if (head_of(giver, lowest) < step.dry_depth) return {};
+  const float braked =
+      std::abs(pushed) / (0.5F + std::sqrt(0.25F + pull * std::abs(pushed) / squared));
+  const float flow = std::copysign(std::min(braked, free[pushed < 0 ? 1 : 0]), pushed);
   // The speed that it gains over the crest is lost behind it.
   const float velocity = flow / giver.depth;
   if (std::abs(velocity) < scheme::kLeastSpeed) return {};
   return {velocity, scheme::with_grain(flow, here.depth + next.depth)};
 }
 
+// The crest is cut wherever a breach ends.
+void add_parts(const Problem& problem, const Crest& crest, Levees::Piece& piece) {
+  std::vector<double> cuts{0, 1};
+  for (const Breach& breach : problem.breaches) {
+    if (const auto [from, to] = gap_in(crest, breach); from < to)
+      cuts.insert(cuts.end(), {from, to});
+  }
+  std::ranges::sort(cuts);
+  for (std::size_t end = 1; end < cuts.size(); ++end) {
+    if (cuts[end] == cuts[end - 1]) continue;
+    Levees::Part part{crest.height, problem.levees[piece.levee].coefficient * crest.length *
+                                        static_cast<float>(cuts[end] - cuts[end - 1])};
+    for (std::size_t breach = 0; breach < problem.breaches.size(); ++breach) {
+      // A sliver that rounding has left beside a gap would keep its whole face a weir.
+      constexpr double kSliver = 1e-6;
+      const auto [from, to] = gap_in(crest, problem.breaches[breach]);
+      if (to - from > kSliver && from <= cuts[end - 1] + kSliver && to >= cuts[end] - kSliver)
+        part.breaches.push_back(breach);
+    }
+    if (!piece.parts.empty() && piece.parts.back().height == part.height &&
+        piece.parts.back().breaches == part.breaches) {
+      piece.parts.back().coefficient += part.coefficient;
+    } else {
+      piece.parts.push_back(std::move(part));
+    }
+  }
+  piece.length += crest.length;
+}
+
 std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
   std::vector<Levees::Piece> pieces;
   for (std::size_t number = 0; number < problem.levees.size(); ++number) {
-    const Levee& levee = problem.levees[number];
-    for (const Crest& crest : levee.crests)
-      pieces.push_back({crest.face, levee.gate ? kWall : crest.height,
-                        levee.coefficient * crest.length, number});
+    for (const Crest& crest : problem.levees[number].crests) {
+      if (!crest.is_beside_last) pieces.push_back({crest.face, number});
+      add_parts(problem, crest, pieces.back());
+    }
   }
   const auto place = [](const CellFace& at) { return std::tuple(at.row, at.column, at.is_south); };
-  std::ranges::stable_sort(
-      pieces, {}, [&](const Levees::Piece& one) { return std::pair(place(one), -one.height); });
+  std::ranges::stable_sort(pieces, {}, [&](const Levees::Piece& one) {
+    const float height = std::ranges::min_element(one.parts, {}, &Levees::Part::height)->height;
+    return std::pair(place(one), problem.levees[one.levee].gate ? -kWall : -height);
+  });
   pieces.erase(std::ranges::unique(pieces, {}, place).begin(), pieces.end());
-  for (Levees::Piece& piece : pieces) {
-    piece.may_sink =
-        std::ranges::any_of(problem.breaches, [&](const Breach& one) { return one.takes(piece); });
-  }
   return pieces;
 }
 
@@ -67,13 +138,19 @@ Levees::Levees(const Problem& problem)
 
 void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                                const Window& cells, const auto& action) const {
+  std::vector<Sill> sills;
   pieces_.for_each_in(cells, [&](const Piece& piece) {
     const std::optional<Series>& gate = problem_.levees[piece.levee].gate;
-    float crest = gate ? static_cast<float>(gate->at(tick.end())) : piece.height;
-    if (piece.may_sink) crest = breaches_.lowered(piece, crest, nodes, tick.end());
-    if (crest > *ground.bed.at(piece.row, piece.column) &&
-        crest > *ground.bed.at(piece.next_row(), piece.next_column()))
-      action(piece, crest);
+    const float bed = std::max(*ground.bed.at(piece.row, piece.column),
+                               *ground.bed.at(piece.next_row(), piece.next_column()));
+    sills.clear();
+    for (const Part& part : piece.parts) {
+      float crest = gate ? static_cast<float>(gate->at(tick.end())) : part.height;
+      for (const std::size_t breach : part.breaches)
+        crest = breaches_.lowered(breach, piece, crest, nodes, tick.end());
+      sills.push_back({std::max(crest, bed), part.coefficient});
+    }
+    if (std::ranges::max(sills, {}, &Sill::height).height > bed) action(piece, sills);
   });
 }
 
@@ -83,13 +160,14 @@ void Levees::spill(const Tick& tick, const scheme::Coefficients& step, const Gro
   const auto column_at = [&](Index row, Index column) {
     return WaterColumn{*ground.bed.at(row, column), *depth.at(row, column)};
   };
-  for_each_standing(tick, ground, nodes, box, [&](const Piece& piece, float crest) {
+  for_each_standing(tick, ground, nodes, box, [&](const Piece& piece, std::span<const Sill> sills) {
     const auto of_face = [&](const auto& east, const auto& south) {
       return (piece.is_south ? south : east).at(piece.row, piece.column);
     };
     const FaceState face =
-        over_crest(step, piece.coefficient, crest, column_at(piece.row, piece.column),
-                   column_at(piece.next_row(), piece.next_column()), *of_face(old.east, old.south));
+        over_crest(step, sills, column_at(piece.row, piece.column),
+                   column_at(piece.next_row(), piece.next_column()), *of_face(old.east, old.south),
+                   approach_head(old, piece, *of_face(old.east_velocity, old.south_velocity)));
     *of_face(next.east, next.south) = face.flow;
     *of_face(next.east_velocity, next.south_velocity) = face.velocity;
   });
@@ -99,7 +177,7 @@ std::vector<CellFace> Levees::standing(const Tick& tick, const GroundView& groun
                                        const Nodes& nodes, const Window& cells) const {
   std::vector<CellFace> faces;
   for_each_standing(tick, ground, nodes, cells,
-                    [&](const CellFace& face, float) { faces.push_back(face); });
+                    [&](const CellFace& face, std::span<const Sill>) { faces.push_back(face); });
   return faces;
 }
 

@@ -5,16 +5,22 @@
 
 namespace flood {
 
-// All of a problem's levees and weirs. A face whose crest stands above the ground on both its sides
+// All of a problem's levees and weirs. A face with any crest above the ground on both its sides
 // gets the flow of a weir in place of the scheme's.
 class Levees {
  public:
+  // A length of crest that has one height at any time.
+  struct Part {
+    float height = 0;
+    float coefficient = 0;              // as if it were as long as its face
+    std::vector<std::size_t> breaches;  // that lower it
+  };
+
   // Of all that lie on a face, a gate, or else the highest.
   struct Piece : CellFace {
-    float height = 0;
-    float coefficient = 0;  // for the face's whole width
     std::size_t levee = 0;
-    bool may_sink = false;  // in a breach
+    std::vector<Part> parts;  // side by side
+    float length = 0;         // of them all, in cells
   };
 
   explicit Levees(const Problem& problem);

@@ -47,7 +47,7 @@ Model::Outcome Model::step_panels(const Terms& terms, const GroundView& ground,
   for (Index top = box.top; top < box.bottom; top += kPanelRows) {
     for (Index left = box.left; left < box.right; left += kernel::kMostColumns) {
       const Window panel = box & Window{top, left, top + kPanelRows, left + kernel::kMostColumns};
-      const auto [found, moved, moving] =
+      const auto [found, moved, moving, bed] =
           step_panel(terms, ground, old, next, panel, counted & panel, cells, nodes);
       outcome.found = outcome.found | found;
       outcome.moved += moved;
@@ -90,6 +90,7 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& intact, const W
                                    box.grown(terms.tick.deep.reach()) & problem_.grid().grown(1));
   structures_.breaches.watch(terms.tick, ground, old, nodes, box);
   Outcome outcome = step_panels(terms, ground, old, next, box, counted, cells, nodes);
+  outcome.bed = ground.bed;
   if (terms.tick.is_sounded)
     outcome.found.outlet_depth = terms.drains->greatest_depth(next.depth, box);
   if (terms.tick.deep.short_steps > 0 && !box.empty())
@@ -138,9 +139,9 @@ Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const Wa
   return {{speed, overdraft}, moved, panel};
 }
 
-// A film that is too thin to flow still soaks away.
+// A film that is too thin to flow still soaks away. After a hot start it may also count as flooded.
 float Model::least_depth() const {
-  const float dry = problem_.dry_depth;
+  const float dry = std::min(problem_.dry_depth, problem_.arrival_depth);
   return problem_.has_infiltration() ? std::min(static_cast<float>(scheme::kGrain), dry) : dry;
 }
 

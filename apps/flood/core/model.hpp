@@ -20,9 +20,10 @@ class Model {
   Terms terms(const Tick& tick, const Window& cells);
 
   struct Outcome {
-    Survey found;   // in the box
-    Volumes moved;  // in `counted`
-    Window moving;  // the rest of the box was dry, and is as it was
+    Survey found;            // in the box
+    Volumes moved;           // in `counted`
+    Window moving;           // the rest of the box was dry, and is as it was
+    Plane<const float> bed;  // as the step had it, and as Breaches::lowered gives it
   };
 
   // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the

@@ -39,7 +39,7 @@ Switchboard::Switchboard(const Problem& problem) {
   links_ = std::move(wiring.links);
   old_.resize(wiring.nodes.size());
   for (const Wiring::Link& link : links_) on_the_way_.emplace_back(link.delay);
-  restore(problem.earlier.nodes);
+  restore(problem.earlier.nodes());
 }
 
 Nodes Switchboard::nodes() {

@@ -20,7 +20,8 @@ struct Signal {
   std::int64_t taken = 0;  // grains of depth that have entered there since time 0
   float bed = 0;
   float depth = 0;
-  std::int64_t is_sent = 0;  // 1, since a link holds zeros at first
+  std::int32_t is_sent = 0;  // 1, since a link holds zeros at first
+  float flow = 0;            // m3/s that entered in that step
 };
 
 // A plain value with no padding, which starts as zeros.
@@ -29,8 +30,8 @@ struct NodeState {
   Signal heard;
   std::int64_t given = 0;  // grains that have left the pipe here
   double owed = 0;         // the part of a grain that is yet to enter
-  double since = 0;        // when a breach began
-  float flow = 0;          // m3/s that entered in the last step
+  double since = 0;  // when a breach began, or the m3/s at which water that waits here had entered
+  float flow = 0;    // m3/s that entered in the last step
   std::int32_t is_on = 0;  // a pump runs, or a breach has begun
 };
 

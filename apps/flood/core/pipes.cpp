@@ -13,6 +13,9 @@ namespace {
 // its level. Even a pit of one cell then settles (journal/flood-structures.md).
 constexpr double kGrowthOfFlow = 0.25;
 constexpr double kGrowthForPit = 0.2;
+// The same share, either way, for the fall that is to spare. With 1 a wide box pulses, and with 0.1
+// a pit overshoots.
+constexpr double kChangeForFall = 0.3;
 
 // The most grains, up to so many, that change this depth exactly.
 std::int64_t whole_grains(double grains, float depth) {
@@ -22,6 +25,24 @@ std::int64_t whole_grains(double grains, float depth) {
 
 float depth_of(std::int64_t grains) {
   return static_cast<float>(static_cast<double>(grains) * scheme::kGrain);
+}
+
+// Water is on its way for a count of steps, which may have grown shorter since it entered. So it
+// leaves only a little faster than it came. Returns the grains that do.
+std::int64_t let_out(NodeState& state, float depth, double cell_area_per_step) {
+  constexpr double kCatchingUp = 1.02;
+  const auto waiting = static_cast<double>(state.heard.taken - state.given);
+  const double flow = std::max<double>(state.since, state.heard.flow);
+  const double rounding = 2 *
+                          (scheme::grain_scale(depth) + scheme::grain_scale(state.heard.depth)) /
+                          scheme::kGrainScale;
+  // The signals of release 0.4.0 have no flow.
+  const double most =
+      flow > 0 ? kCatchingUp * flow / cell_area_per_step / scheme::kGrain + rounding : waiting;
+  const std::int64_t given = whole_grains(std::min(waiting, most), depth);
+  state.since = waiting > most ? flow : 0;
+  state.given += given;
+  return given;
 }
 
 // These give the m3/s that are to enter at an end.
@@ -43,7 +64,17 @@ double let_in(const Culvert& culvert, double share, const NodeState& state, doub
   const double tail = there.bed - floor + there.depth;
   const double fills_pit = std::max(head - tail, 0.0) * cell_area_per_step / round_trip_steps;
   const double growth = kGrowthOfFlow * state.flow + kGrowthForPit * fills_pit;
-  return std::min(share * steady_flow(culvert, head, tail), state.flow + growth / round_trip_steps);
+  const auto [inlet, conductance] = capacity_of(culvert, head);
+  if (inlet == 0) return 0;
+  // The flow follows the fall that is to spare as if it had inertia. Or it would answer the waves
+  // that it makes itself, too late, and pulse.
+  const double flow = state.flow / share;
+  const double spare = head - tail - flow * flow / conductance;
+  const double change = kChangeForFall * std::abs(spare) * cell_area_per_step / round_trip_steps;
+  const double steady = share * std::sqrt(conductance * std::max(head - tail, 0.0));
+  return std::min(share * inlet,
+                  std::clamp(steady, state.flow - change,
+                             state.flow + std::min(change, growth / round_trip_steps)));
 }
 
 std::vector<Pipes::End> ends_of(const Problem& problem) {
@@ -83,15 +114,13 @@ void Pipes::convey(const Tick& tick, const GroundView& ground, const Nodes& node
 
 NodeState Pipes::step_end(const End& end, const Tick& tick, NodeState state, float& depth,
                           float& arrived) const {
-  const std::int64_t given =
-      whole_grains(static_cast<double>(state.heard.taken - state.given), depth);
-  state.given += given;
+  const double area_per_step = problem_.cell_size * problem_.cell_size / tick.length;
+  const std::int64_t given = let_out(state, depth, area_per_step);
   depth += depth_of(given);
   arrived += depth_of(given);
 
   const Pipe& pipe = problem_.pipes[end.pipe];
   const double share = 1 / static_cast<double>(pipe.strands.size());
-  const double area_per_step = problem_.cell_size * problem_.cell_size / tick.length;
   double flow = 0;
   if (const auto* culvert = std::get_if<Culvert>(&pipe.kind)) {
     const double round_trip_steps = 2 * static_cast<double>(end.delay + 2);
@@ -108,7 +137,7 @@ NodeState Pipes::step_end(const End& end, const Tick& tick, NodeState state, flo
   depth -= depth_of(taken);
   state.said.taken += taken;
   state.owed = due - static_cast<double>(taken);
-  state.flow = static_cast<float>(flow);
+  state.said.flow = state.flow = static_cast<float>(flow);
   return state;
 }
 

@@ -145,6 +145,7 @@ struct Gauge {
   std::string name;
   Index row = 0;
   Index column = 0;
+  std::optional<double> warning_level;  // on the bed's datum
 };
 
 // A line across which the discharge is reported.
@@ -169,6 +170,9 @@ struct Records {
   bool peak_time = false;
   bool time_flooded = false;
   bool gauge_speed = false;
+  // The greatest level needs a record of its own, since the ground may differ from that under the
+  // greatest depth: in a breach, or after a hot start.
+  bool peak_height = false;
 };
 
 // What an earlier run has left, beside its depth. A field that is not set stands for zeros.
@@ -183,8 +187,9 @@ struct EarlierState {
   Field greatest_hazard;
   Field peak_time;
   Field time_flooded;
+  Field peak_height;
   Totals totals;
-  std::vector<NodeRecord> nodes;
+  std::function<std::vector<NodeRecord>()> nodes = [] { return std::vector<NodeRecord>(); };
 };
 
 // The least of some value among cells, and the first cell that has it.

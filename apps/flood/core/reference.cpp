@@ -136,7 +136,7 @@ Reference::Reference(const Problem& problem)
   }
   if (tick.is_sounded) found.outlet_depth = dose.drains->greatest_depth(now.depth, grid);
   switchboard_.end_step();
-  return {found, moved};
+  return {found, moved, grid, ground.bed};
 }
 
 void Reference::record_hazards(const HazardPeaks& peaks) const {

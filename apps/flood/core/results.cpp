@@ -54,7 +54,7 @@ FinalCells final_cells(const GroundView& ground, const WaterView& water, const P
   return {ground.bed,          water.depth,          water.east,           water.south,
           water.east_velocity, water.south_velocity, peaks.greatest_depth, peaks.arrival_time,
           hazards.speed,       hazards.hazard,       peaks.peak_time,      peaks.time_flooded,
-          breached_bed};
+          peaks.peak_height,   breached_bed};
 }
 
 std::uint64_t new_draft_number() {

@@ -15,6 +15,16 @@ namespace flood {
 struct GaugeReading {
   float depth = 0;
   float level = 0;
+
+  bool is_wet() const { return depth >= 0.01F; }
+};
+
+// Of a gauge whose water has reached its warning level.
+struct Warning {
+  std::size_t gauge = 0;
+  double time = 0;  // when it first did
+  float greatest_level = 0;
+  double peak_time = 0;
 };
 
 struct StructureReading {
@@ -36,6 +46,10 @@ struct Balance {
   double outflow = 0;
   double infiltration = 0;
   double in_pipes = 0;  // a part of what is stored
+
+  double error() const {
+    return stored - (initial + inflow + rain + level - outflow - infiltration);
+  }
 };
 
 // The state at the start, at each multiple of `gauge_every`, or at the end.
@@ -55,6 +69,7 @@ struct Tables {
   std::vector<Report> reports;
   std::vector<FeedRow> forcing;   // all that the run has taken
   std::vector<NodeRecord> nodes;  // in order of node and age
+  std::vector<Warning> warnings;  // in order of gauge
 };
 
 // The cells of a window, where they lie.
@@ -73,6 +88,7 @@ struct FinalCells {
   Values greatest_hazard;
   Values peak_time;  // each absent unless the problem records it
   Values time_flooded;
+  Values peak_height;
   Values breached_bed;  // as it is now. Absent unless the problem has breaches
 
   static constexpr std::array kPlanes{&FinalCells::bed,
@@ -87,6 +103,7 @@ struct FinalCells {
                                       &FinalCells::greatest_hazard,
                                       &FinalCells::peak_time,
                                       &FinalCells::time_flooded,
+                                      &FinalCells::peak_height,
                                       &FinalCells::breached_bed};
 
   const Window& window() const { return bed.window; }

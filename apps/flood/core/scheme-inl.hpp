@@ -43,7 +43,7 @@ HWY_INLINE V moved_by(const Coefficients& step, V flow) {
 // From what each face has moved. It is below zero only if the step is too long.
 template <class V>
 HWY_INLINE V depth_after(V depth, V west, V east, V north, V south) {
-  return depth + ((west - east) + (north - south));
+  return min(depth + ((west - east) + (north - south)), scheme::kMostDepth);
 }
 
 // g dt n^2 / h^(4/3), from a guess at h^(-1/3) that is made of the float's upper half.
@@ -283,8 +283,8 @@ HWY_INLINE V brake_face(const Side<V>& here, const Side<V>& next, V pushed, V st
   const auto back = pushed < 0.0F;
   const V half = fma(stride, pick(back, next.half_resistance, here.half_resistance), 0.5F);
   const V drag = pick(back, next.drag, here.drag);
-  return only(abs(pushed) >= scheme::kLeastSpeed,
-              pushed / (half + sqrt(fma(half, half, drag * (stride * abs(pushed))))));
+  const V braked = pushed / (half + sqrt(fma(half, half, drag * (stride * abs(pushed)))));
+  return only(abs(pushed) >= scheme::kLeastSpeed, within(braked, V(scheme::kMostSpeed)));
 }
 
 // Of the water that passes a face. It is 0 if both cells are dry, whatever else they hold.

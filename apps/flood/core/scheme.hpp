@@ -47,6 +47,13 @@ inline constexpr float kOnset = 1.96875F;
 // Slower water rests. So a lake's rounded level moves nothing, and nothing becomes denormal.
 inline constexpr float kLeastSpeed = 0x1p-20F;  // m/s
 
+// A period whose step is too long blows up before it is taken back, and a replay must give the same
+// bits even then. An infinity or a NaN would spread by the boxes, so no step leaves more than
+// these. No flood comes near them, and no product in the scheme overflows below them.
+inline constexpr float kMostSpeed = 0x1p10F;  // m/s
+inline constexpr float kMostDepth = 0x1p20F;  // m
+inline constexpr float kMostFlow = kMostSpeed * kMostDepth;
+
 inline constexpr float kHeadPerSquaredSpeed = static_cast<float>(0.5 / kGravity);
 inline constexpr float kCritical = static_cast<float>(8 * kGravity / 27);  // q^2 over head^3
 

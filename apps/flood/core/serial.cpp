@@ -4,7 +4,7 @@
 
 #include "core/digest.hpp"
 #include "core/flood_times.hpp"
-#include "core/ledger.hpp"
+#include "core/high_water.hpp"
 #include "core/reference.hpp"
 #include "core/requirements.hpp"
 #include "core/updates.hpp"
@@ -18,13 +18,19 @@ class Record {
   Record(const Problem& problem, Reference& model)
       : problem_(&problem),
         meters_(std::make_shared<StructureMeters>(problem)),
+        high_water_(std::make_shared<HighWater>(problem)),
         grid_(problem.grid()),
-        planes_(6 * grid_.size()) {
+        planes_(7 * grid_.size()) {
     read_earlier_peaks(problem, peaks(), hazard_peaks());
-    after(start_of(problem), {}, model);
+    after(
+        start_of(problem),
+        {.bed = meters_->breaches()
+                    .lowered(model.ground(), model.switchboard().nodes(), problem.start_time, grid_)
+                    .bed},
+        model);
   }
 
-  void after(const Tick& tick, const Volumes& moved, Reference& model) {
+  void after(const Tick& tick, const Model::Outcome& outcome, Reference& model) {
     const Water water = model.water();
     record_times(*problem_, tick, water.depth, peaks(), grid_);
     for_each_cell(grid_, [&, peaks = peaks()](Index row, Index column) {
@@ -35,7 +41,10 @@ class Record {
       greatest = std::max(greatest, depth);
     });
     if (problem_->hazard != Hazard::kNone) model.record_hazards(hazard_peaks());
-    ledger_.add_moved(tick.report, moved);
+    if (problem_->records.peak_height)
+      record_heights(*problem_, tick, model.ground().bed, outcome.bed, water.depth, peaks(), grid_);
+    ledger_.add(high_water_->at_gauges(tick, outcome.bed, water.depth, grid_));
+    ledger_.add_moved(tick.report, outcome.moved);
     if (!tick.ends_report) return;
     // A longer duration may have moved the report.
     readings_.resize(tick.report);
@@ -47,7 +56,9 @@ class Record {
              const std::vector<FeedRow>& forcing) {
     for (const Ledger& readings : readings_) ledger_.add(readings);
     const auto reports = make_reports(*problem_, ledger_.entries(), clock.next_report());
-    write_alone(results, {clock.time(), reports, forcing, model.switchboard().records()},
+    write_alone(results,
+                {clock.time(), reports, forcing, model.switchboard().records(),
+                 warnings_in(*problem_, ledger_.entries(), reports)},
                 final_cells(model.ground(), model.water(), peaks(), hazard_peaks(),
                             meters_->breaches().bed_at(clock.time(), model.ground(),
                                                        model.switchboard().nodes(), grid_)));
@@ -55,11 +66,12 @@ class Record {
 
  private:
   Plane<float> plane(std::size_t number) { return {&planes_[number * grid_.size()], grid_}; }
-  Peaks peaks() { return {plane(0), plane(1), plane(4), plane(5)}; }
+  Peaks peaks() { return {plane(0), plane(1), plane(4), plane(5), plane(6)}; }
   HazardPeaks hazard_peaks() { return {plane(2), plane(3)}; }
 
   const Problem* problem_;
   std::shared_ptr<const StructureMeters> meters_;
+  std::shared_ptr<const HighWater> high_water_;
   Window grid_;
   std::vector<float> planes_;
   Ledger ledger_;
@@ -104,7 +116,7 @@ Summary run_serial(const Problem& given, Results* results) {
       const Model::Outcome outcome = model->step(tick);
       found = found | outcome.found;
       if (tick.is_sounded) depths.add(model->water().depth, grid, problem.dry_depth);
-      if (record) record->after(tick, outcome.moved, *model);
+      if (record) record->after(tick, outcome, *model);
     } while (!clock.ends_period(problem));
     if (clock.awaits_review() && !clock.review(problem, found, depths)) {
       copy(kept.water(), model->water(), grid);

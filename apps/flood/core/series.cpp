@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "core/degrees.hpp"
+
 namespace flood {
 namespace {
 
@@ -12,12 +14,22 @@ std::size_t first_after(const std::vector<double>& times, double time) {
 
 }  // namespace
 
+void Series::put(double time, double value) {
+  const auto kept = std::ranges::lower_bound(times, time) - times.begin();
+  times.resize(kept);
+  values.resize(kept);
+  times.push_back(time);
+  values.push_back(value);
+}
+
 double Series::at(double time) const {
   const std::size_t next = first_after(times, time);
   if (next == 0) return values.front();
   if (next == times.size() || between == Between::kHeld) return values[next - 1];
   const double share = (time - times[next - 1]) / (times[next] - times[next - 1]);
-  return values[next - 1] + share * (values[next] - values[next - 1]);
+  const bool turns = between == Between::kTurning;
+  const double value = flood::between(values[next - 1], values[next], share, turns);
+  return turns && (value < 0 || value > 360) ? value - std::copysign(360, value) : value;
 }
 
 double Series::integral(double from, double to) const {

@@ -8,7 +8,7 @@ namespace flood {
 // A quantity over time in seconds. It keeps its first value before the first time, and its last
 // value after the last.
 struct Series {
-  enum class Between { kLinear, kHeld };
+  enum class Between { kLinear, kHeld, kTurning /* in degrees, the shorter way round */ };
 
   std::vector<double> times;  // at least one, and strictly rising
   std::vector<double> values;
@@ -16,6 +16,8 @@ struct Series {
   std::optional<std::size_t> feed;  // of its problem, if a run may take newer rows from one
 
   static Series constant(double value) { return {{0}, {value}}; }
+
+  void put(double time, double value);  // in place of the rows from that time on
 
   double at(double time) const;
   double integral(double from, double to) const;

@@ -38,8 +38,11 @@ std::vector<CellFace> rim_of(const Breach& breach, const Problem& problem) {
 StructureMeters::StructureMeters(const Problem& problem) : problem_(problem), structures_(problem) {
   for (const Breach& breach : problem.breaches) {
     Gap& gap = gaps_.emplace_back();
-    structures_.levees.pieces().for_each_in(breach.cells.grown(1), [&](const CellFace& face) {
-      if (breach.takes(face)) gap.crests.push_back(face);
+    structures_.levees.pieces().for_each_in(breach.cells.grown(1), [&](const Levees::Piece& piece) {
+      const auto sinks = [&](const Levees::Part& part) {
+        return std::ranges::count(part.breaches, gaps_.size() - 1) > 0;
+      };
+      if (std::ranges::any_of(piece.parts, sinks)) gap.crests.push_back(piece);
     });
     if (gap.crests.empty())
       gap.rim = std::async(std::launch::deferred, rim_of, std::cref(breach), std::cref(problem));

@@ -18,6 +18,8 @@ struct GridPoint {
   double column = 0;
 };
 
+using Segment = std::array<GridPoint, 2>;
+
 // The east or the south face of a cell.
 struct CellFace {
   Index row = 0;
@@ -35,6 +37,9 @@ struct Crest {
   CellFace face;
   float height = 0;
   float length = 1;  // in cells. It is less where a stair of faces stands for an oblique line
+  Segment drawn;     // the part of the line that it stands for
+  bool is_beside_last =
+      false;  // it shares the face of the crest before it, and does not stand behind that
 };
 
 // A levee or a weir: a thin wall between cells, over which water spills.
@@ -43,7 +48,7 @@ struct Levee {
   std::vector<Crest> crests;
   float coefficient = 1.705F;  // the free flow in m2/s for a head of 1 m, here of a broad crest
   std::optional<Series> gate;  // if set, the height of all its crests
-  std::vector<std::array<GridPoint, 2>> drawn;  // the segments that its crests stand for
+  std::vector<Segment> drawn;  // the segments that its crests stand for
 };
 
 struct Pump {
@@ -90,6 +95,7 @@ struct Pipe {
   std::string name;
   std::vector<Strand> strands;  // one for each cell of its width. They share its flow evenly
   std::variant<Pump, Culvert> kind;
+  std::vector<Strand> strands_of_0_4 = strands;  // where a job of that release has its nodes
 };
 
 // Lowers the ground of some cells, and the crests on their faces, at an even pace.
@@ -100,6 +106,8 @@ struct Breach {
   std::optional<float> level;  // if set, it starts once water in or beside the cells is so high
   double duration = 0;
   float bottom = 0;
+  // Its north-west and south-east corners. If set, crests sink only as far as they are drawn in it.
+  std::optional<Segment> box;
 
   bool takes(const CellFace& face) const { return !(face.both_cells() & cells).empty(); }
 };

@@ -26,15 +26,6 @@ std::vector<Series*> series_of(Problem& problem) {
   return all;
 }
 
-// Drops the rows from its time on.
-void put(Series& series, double time, double value) {
-  const auto kept = std::ranges::lower_bound(series.times, time) - series.times.begin();
-  series.times.resize(kept);
-  series.values.resize(kept);
-  series.times.push_back(time);
-  series.values.push_back(value);
-}
-
 // Keeps a linear series as it is until just before a row that is about to be put. Its last kept
 // row, however old, would otherwise be joined to that one.
 void pin_before(Series& series, double time, double value) {
@@ -44,7 +35,7 @@ void pin_before(Series& series, double time, double value) {
   if (series.between == Series::Between::kHeld || next == series.times.begin() ||
       next == series.times.end() || *next < time || series.at(time) == value)
     return;
-  put(series, pinned, series.at(pinned));
+  series.put(pinned, series.at(pinned));
 }
 
 // The first row that must be put into `old` to make `now` of it, if any.
@@ -56,6 +47,18 @@ std::optional<std::size_t> first_change(const Series& old, const Series& now) {
   }
   if (same == old.times.size() && same == now.times.size()) return std::nullopt;
   return same == 0 ? 0 : same - 1;
+}
+
+// The duration comes last, as it needs series that reach it.
+std::vector<std::vector<std::size_t>> by_file(std::span<const Feed> feeds) {
+  std::vector<std::vector<std::size_t>> groups;
+  std::map<std::string_view, std::size_t> places;
+  for (std::size_t feed = feeds.size(); feed-- > 0;) {
+    const auto [place, is_new] = places.try_emplace(feeds[feed].live_file, groups.size());
+    (is_new || place->first.empty() ? groups.emplace_back() : groups[place->second])
+        .push_back(feed);
+  }
+  return groups;
 }
 
 bool agree(const Series& one, const Series& other, double from, double until) {
@@ -84,7 +87,7 @@ Series Updates::offer_of(std::size_t feed, double now) const {
   Series series = in_force_[feed];
   if (offer.times[0] > now) pin_before(series, offer.times[0], offer.values[0]);
   for (std::size_t row = 0; row < offer.times.size(); ++row) {
-    put(series, offer.times[row], offer.values[row]);
+    series.put(offer.times[row], offer.values[row]);
   }
   return series;
 }
@@ -136,34 +139,66 @@ void Updates::check_duration(double duration, double now, std::span<const Series
   }
 }
 
+// The new offers of feeds that share a file, all from one version of it, or else none.
+std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> feeds,
+                                                 double now) const {
+  const auto read_all = [&] {
+    std::map<std::size_t, Series> offers;
+    std::optional<std::string> refusal;
+    // Each must see every look, to count a folder's versions as the others do.
+    for (const std::size_t feed : feeds) {
+      try {
+        offers[feed] = offer_of(feed, now);
+      } catch (const InputError& error) {
+        refusal = refusal.value_or(error.what());
+      }
+    }
+    if (refusal) throw InputError(*refusal);
+    return offers;
+  };
+  const auto is_old = [&](const auto& offer) {
+    return !first_change(in_force_[offer.first], offer.second);
+  };
+  std::map<std::size_t, Series> offers = read_all();
+  if (std::ranges::all_of(offers, is_old)) return {};
+  for (const auto& [feed, again] : read_all()) {
+    const Feed& one = problem_.feeds[feed];
+    if (first_change(offers[feed], again) ||
+        (one.has_versions() && again.values != offers[feeds[0]].values))
+      throw InputError(one.name + ": it is being written");
+    if (one.air_grids)
+      live_air(std::array{FeedRow{now, feed, 0, again.values[0]}}, problem_.duration);
+  }
+  std::erase_if(offers, is_old);
+  return offers;
+}
+
 Updates::News Updates::look(double now) {
   News news;
   std::vector<Series> series = in_force_;
-  // The duration comes last, as it needs series that reach it.
-  for (std::size_t feed = series.size(); feed-- > 0;) {
+  for (const std::vector<std::size_t>& feeds : by_file(problem_.feeds)) {
     try {
-      Series offer = offer_of(feed, now);
-      if (const std::optional<std::size_t> first = first_change(series[feed], offer)) {
+      for (auto& [feed, offer] : offers_of(feeds, now)) {
         if (feed == kDurationFeed) {
           check_duration(offer.values[0], now, series);
           live_grids(news.rows, offer.values[0]);
           live_air(news.rows, offer.values[0]);
-        } else if (problem_.feeds[feed].air_grids) {
-          live_air(std::array{FeedRow{now, feed, 0, offer.values[0]}}, problem_.duration);
         }
-        for (std::size_t row = *first; row < offer.times.size(); ++row) {
+        for (std::size_t row = first_change(series[feed], offer).value_or(0);
+             row < offer.times.size(); ++row) {
           news.rows.push_back({now, feed, offer.times[row], offer.values[row]});
         }
         series[feed] = std::move(offer);
       }
-      refusals_[feed].clear();
+      refusals_[feeds[0]].clear();
     } catch (const InputError& error) {
       if (taken_.empty()) throw;
-      if (std::exchange(refusals_[feed], error.what()) == error.what()) continue;
+      if (std::exchange(refusals_[feeds[0]], error.what()) == error.what()) continue;
       news.refusals.push_back(fmt::format("at {:.1f} s, kept the old {}: {}", now,
-                                          problem_.feeds[feed].name, error.what()));
+                                          problem_.feeds[feeds[0]].name, error.what()));
     }
   }
+  std::ranges::stable_sort(news.rows, std::greater(), &FeedRow::feed);
   return news;
 }
 
@@ -173,7 +208,7 @@ void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
   std::map<std::uint64_t, Series> updated;
   for (const FeedRow& row : std::span(rows).subspan(taken_.size())) {
     if (row.feed >= in_force_.size() || !problem_.feeds[row.feed].is_editable) continue;
-    put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
+    updated.try_emplace(row.feed, in_force_[row.feed]).first->second.put(row.time, row.value);
   }
   // The first rows of live series may not reach a longer duration, so a later look takes that.
   const auto first_duration = std::ranges::find(rows, kDurationFeed, &FeedRow::feed);
@@ -202,11 +237,11 @@ void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
 }
 
 bool Updates::catch_up(std::span<const FeedRow> rows) {
-  if (rows.size() == taken_.size()) return false;
-  for (const FeedRow& row : rows.subspan(taken_.size())) {
-    put(in_force_[row.feed], row.time, row.value);
-    taken_.push_back(row);
-  }
+  if (std::ranges::equal(rows, taken_)) return false;
+
+  for (Series& series : in_force_) series = {.between = series.between};
+  for (const FeedRow& row : rows) in_force_[row.feed].put(row.time, row.value);
+  taken_.assign(rows.begin(), rows.end());
   problem_.duration = in_force_[kDurationFeed].values[0];
   problem_.air = live_air({}, problem_.duration);
   problem_.rain_grids = fixed_grids_;
@@ -220,11 +255,25 @@ bool Updates::catch_up(std::span<const FeedRow> rows) {
   return true;
 }
 
+std::vector<FeedRow> Updates::without_replaced(std::span<const FeedRow> rows) const {
+  std::vector<double> replaced_from(in_force_.size(), std::numeric_limits<double>::infinity());
+  std::vector<FeedRow> kept;
+  for (std::size_t at = rows.size(); at-- > 0;) {
+    const FeedRow& row = rows[at];
+    // A row at time 0 may number a version of grids. A worker with no cells cannot tell.
+    if (row.time >= replaced_from[row.feed] && row.time != 0) continue;
+    replaced_from[row.feed] = std::min(replaced_from[row.feed], row.time);
+    kept.push_back(row);
+  }
+  std::ranges::reverse(kept);
+  return kept;
+}
+
 std::vector<std::string> Updates::describe(std::span<const FeedRow> rows) const {
   std::vector<std::string> lines;
   std::map<std::uint64_t, Series> updated;
   for (const FeedRow& row : rows) {
-    put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
+    updated.try_emplace(row.feed, in_force_[row.feed]).first->second.put(row.time, row.value);
   }
   const double duration =
       updated.contains(kDurationFeed) ? updated[kDurationFeed].values[0] : problem_.duration;

@@ -29,7 +29,10 @@ class Updates {
   // for each editable feed that no longer gives them. At the start, its file's take their place.
   void drop_withdrawn(std::vector<FeedRow>& rows, double now) const;
 
-  // `rows` are all that the run has ever taken. Returns whether any of them is new here.
+  // Fewer rows that give the same problem.
+  std::vector<FeedRow> without_replaced(std::span<const FeedRow> rows) const;
+
+  // `rows` are all that the run has ever taken, or those fewer. Returns whether any is new here.
   bool catch_up(std::span<const FeedRow> rows);
 
   // A line for people about each update among the rows.
@@ -37,6 +40,7 @@ class Updates {
 
  private:
   Series offer_of(std::size_t feed, double now) const;
+  std::map<std::size_t, Series> offers_of(std::span<const std::size_t> feeds, double now) const;
   std::map<std::size_t, std::vector<double>> versions_with(std::span<const FeedRow> more) const;
   AirPlan live_air(std::span<const FeedRow> more, double duration) const;
   std::vector<RainGrid> live_grids(std::span<const FeedRow> more, double duration) const;

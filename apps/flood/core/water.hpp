@@ -52,8 +52,10 @@ struct Forced {
 struct Peaks {
   Plane<float> greatest_depth;
   Plane<float> arrival_time;
-  Plane<float> peak_time;  // these two are absent unless the problem records them
+  Plane<float> peak_time;  // these three are absent unless the problem records them
   Plane<float> time_flooded;
+  // Of the greatest level above the terrain, before any breach. 0 until the cell is flooded.
+  Plane<float> peak_height;
 };
 
 // The same for its speed and hazard, if the problem has one.

@@ -1,17 +1,15 @@
 #include "ensemble/gauges.hpp"
 
+#include <fstream>
+
 #include "core/clock.hpp"
 #include "input/refuse.hpp"
-#include "input/table_lines.hpp"
 #include "input/text.hpp"
 #include "output/csv.hpp"
 #include "output/overview.hpp"
 
 namespace flood {
 namespace {
-
-constexpr std::size_t kDepthColumn = 2;
-constexpr std::size_t kLevelColumn = 3;
 
 // The lowest level that at least this share of the members, by weight, do not exceed.
 double quantile(const Ensemble& ensemble, const GaugeLevels& gauge, std::size_t report,
@@ -28,33 +26,74 @@ double quantile(const Ensemble& ensemble, const GaugeLevels& gauge, std::size_t 
   return weights.back().first;
 }
 
-void add_member(const Scenario& scenario, const std::filesystem::path& table,
+// The rows of a table that a forecast wrote, each with a time, the cell of a gauge's name, and
+// numbers.
+class GaugeRows {
+ public:
+  explicit GaugeRows(const std::filesystem::path& table)
+      : path_(table), text_((std::ostringstream() << std::ifstream(table).rdbuf()).str()) {
+    if (!text_.starts_with("time,gauge,")) reject();
+    at_ = text_.find('\n') + 1;
+  }
+
+  // The time and the two numbers after the name, if the next row is this gauge's.
+  std::optional<std::array<double, 3>> take(const Gauge& gauge) {
+    const std::string_view rest = std::string_view(text_).substr(at_);
+    const std::string name = fmt::format(",{},", text_cell(gauge.name));
+    const std::string_view time = rest.substr(0, rest.find(','));
+    if (!rest.substr(time.size()).starts_with(name)) return std::nullopt;
+    const std::string_view after = rest.substr(time.size() + name.size());
+    const std::size_t end = after.find('\n');
+    const auto cells = split(after.substr(0, end), ",");
+    if (end == std::string_view::npos || cells.size() < 2) reject();
+    at_ += time.size() + name.size() + end + 1;
+    return std::array{number(time), number(cells[0]), number(cells[1])};
+  }
+
+  void require_end() const {
+    if (at_ != text_.size()) reject();
+  }
+
+  [[noreturn]] void reject() const {
+    refuse(path_, "it does not have the rows that its run wrote");
+  }
+
+ private:
+  double number(std::string_view cell) const {
+    const auto value = parse_number(cell);
+    if (!value) reject();
+    return *value;
+  }
+
+  std::string path_;
+  std::string text_;
+  std::size_t at_ = 0;
+};
+
+void add_member(const Scenario& scenario, const std::filesystem::path& folder,
                 std::vector<GaugeLevels>& gauges) {
-  const std::vector<TextLine> rows = records_of(read_lines(table), ',');
-  if (rows.size() != 1 + gauges.size() * gauges[0].times.size())
-    refuse(table.string(), "it does not have the rows that its run wrote");
   for (GaugeLevels& gauge : gauges) {
     gauge.members.emplace_back();
     gauge.warned_at.emplace_back();
   }
-  for (std::size_t row = 1; row < rows.size(); ++row) {
-    std::string text = rows[row].text;
-    std::erase(text, '#');  // of a gauge's name, where it begins no comment
-    const std::vector<std::string> cells = cut(text, ',').cells;
-    const auto number = [&](std::size_t column) {
-      const auto value = column < cells.size() ? parse_number(cells[column]) : std::nullopt;
-      if (!value) refuse(rows[row].place, "this row is not as the run wrote it");
-      return *value;
-    };
-    const std::size_t place = (row - 1) % gauges.size();
-    GaugeLevels& gauge = gauges[place];
-    gauge.members.back().push_back(number(kLevelColumn));
-    if (number(kDepthColumn) < kLeastShownDepth) continue;
-    gauge.stays_dry = false;
-    if (!gauge.warned_at.back() && scenario.warning_levels.contains(place) &&
-        number(kLevelColumn) >= scenario.warning_levels.at(place))
-      gauge.warned_at.back() = gauge.times[(row - 1) / gauges.size()];
+  GaugeRows levels(folder / "gauges.csv");
+  for (std::size_t row = 0; row < gauges.size() * gauges[0].times.size(); ++row) {
+    const auto numbers = levels.take(scenario.problem.gauges[row % gauges.size()]);
+    if (!numbers) levels.reject();
+    const auto [time, depth, level] = *numbers;
+    GaugeLevels& gauge = gauges[row % gauges.size()];
+    gauge.members.back().push_back(level);
+    if (depth >= kLeastShownDepth) gauge.stays_dry = false;
   }
+  levels.require_end();
+
+  if (scenario.warning_levels.empty()) return;
+  GaugeRows warnings(folder / "warnings.csv");
+  for (const auto& [gauge, level] : scenario.warning_levels) {
+    if (const auto numbers = warnings.take(scenario.problem.gauges[gauge]))
+      gauges[gauge].warned_at.back() = numbers->front();
+  }
+  warnings.require_end();
 }
 
 // Each row has the first time at which any member reaches the level.
@@ -86,7 +125,7 @@ std::vector<GaugeLevels> read_gauges(const Ensemble& ensemble) {
     times[report] = report_time(problem, report);
   std::vector<GaugeLevels> gauges(problem.gauges.size(), {.times = times, .stays_dry = true});
   for (const Member& member : ensemble.members)
-    add_member(ensemble.scenario, member.folder(ensemble.out) / "gauges.csv", gauges);
+    add_member(ensemble.scenario, member.folder(ensemble.out), gauges);
   for (GaugeLevels& gauge : gauges) {
     for (std::size_t report = 0; report < times.size(); ++report)
       gauge.levels.push_back(quantile(ensemble, gauge, report, 0.5));

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "core/updates.hpp"
+#include "ensemble/provenance.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr int kFailed = 1;
 constexpr int kRefused = 2;
 constexpr int kHalted = 75;
+constexpr const char* kStartOver = "--start-over";
 
 std::string path_of(const std::string& program) {
   return fs::read_symlink("/proc/self/exe").parent_path() / program;
@@ -69,11 +71,39 @@ int run_each(std::span<const Member> members, const std::function<int(const Memb
                   fmt::join(failed, ", ")));
 }
 
+int run_member(const Jobs& jobs, const Member& member, const HeldSignals& signals) {
+  Words words = job_of(jobs, member);
+  const fs::path folder = member.folder(jobs.out);
+  const auto option = std::ranges::find(words, "--dir");
+  const Provenance provenance(folder, option == words.end() ? folder : fs::path(option[1]),
+                              jobs.out / ".jobs-of-members" / member.name);
+  int status = signals.run("polder", words);
+  if (status == 0 && time_of_results(folder) && provenance.is_of_another_job()) {
+    tell({fmt::format("{} may hold another job's results, so this member runs again",
+                      folder.string())});
+    words.insert(words.begin() + 1, kStartOver);
+    status = signals.run("polder", words);
+  }
+  if (status != 0) return status;
+  if (!time_of_results(folder)) {
+    refuse(folder.string(),
+           "its job has finished, but its results are not here. If the hosts do not share this "
+           "folder, add --collect {}. If the results were deleted, delete the member's folder in "
+           "--dir too.",
+           jobs.out.string());
+  }
+  provenance.claim();
+  return 0;
+}
+
 }  // namespace
 
 HeldSignals::HeldSignals() {
   sigemptyset(&held_);
   for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGCHLD}) sigaddset(&held_, number);
+  struct sigaction hang_up {};
+  sigaction(SIGHUP, nullptr, &hang_up);
+  if (hang_up.sa_handler != SIG_IGN) sigaddset(&held_, SIGHUP);  // as it is under nohup
   std::signal(SIGCHLD, SIG_DFL);
   pthread_sigmask(SIG_BLOCK, &held_, &before_);
 }
@@ -102,21 +132,31 @@ int HeldSignals::run(const std::string& program, Words arguments) const {
     const int number = sigwaitinfo(&held_, nullptr);
     if (number < 0 || number == SIGCHLD) continue;
     is_stopped = true;
-    kill(child, number);
+    kill(child, number == SIGHUP ? SIGTERM : number);
   }
   return is_stopped || !WIFEXITED(status) ? kHalted : WEXITSTATUS(status);
 }
 
-int run_members(const Jobs& jobs, std::span<const Member> members, const HeldSignals& signals) {
-  return run_each(members, [&](const Member& member) {
-    const int status = signals.run("polder", job_of(jobs, member));
-    if (status != 0 || fs::exists(member.folder(jobs.out) / "map.png")) return status;
-    refuse(member.folder(jobs.out).string(),
-           "its job has finished, but its results are not here. If the hosts do not share this "
-           "folder, add --collect {}. If the results were deleted, delete the member's folder in "
-           "--dir too.",
-           jobs.out.string());
-  });
+// An input may change while the members run. So they are gone through until none has to run.
+int run_members(Jobs jobs, std::span<const Member> members, const HeldSignals& signals) {
+  constexpr int kMostRounds = 3;
+  for (int round = 1;; ++round) {
+    bool has_news = false;
+    const int status = run_each(members, [&](const Member& member) {
+      const auto before = time_of_results(member.folder(jobs.out));
+      const int its_status = run_member(jobs, member, signals);
+      has_news |= time_of_results(member.folder(jobs.out)) != before;
+      if (its_status == 0 && has_news && round == kMostRounds) {
+        throw InputError(
+            "an input keeps changing, so the members have read different versions of it. Let the "
+            "scenario name a copy that stays as it is");
+      }
+      return its_status;
+    });
+    if (status != 0 || !has_news || members.size() == 1) return status;
+    std::erase(jobs.run_options, kStartOver);
+    tell({"making sure that all members have read the same inputs"});
+  }
 }
 
 int check_members(const Jobs& jobs, std::span<const Member> members, const HeldSignals& signals) {

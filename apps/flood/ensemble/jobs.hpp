@@ -35,7 +35,7 @@ class HeldSignals {
 
 // Both return an exit status as of `polder run`, and throw InputError. A member that fails does not
 // keep the others from running.
-int run_members(const Jobs& jobs, std::span<const Member> members, const HeldSignals& signals);
+int run_members(Jobs jobs, std::span<const Member> members, const HeldSignals& signals);
 int check_members(const Jobs& jobs, std::span<const Member> members, const HeldSignals& signals);
 
 }  // namespace flood

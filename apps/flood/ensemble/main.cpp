@@ -58,6 +58,7 @@ int run(Request request) {
   clear_combined_results(ensemble);
   if (const int status = run_members(jobs, members, *signals); status != 0) return status;
   signals.reset();
+  ensemble.scenario = read_scenarios(jobs.scenario, members);  // as the members have now run it
 
   use_threads(usable_cores());
   combine_results(ensemble);

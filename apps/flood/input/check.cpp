@@ -57,12 +57,13 @@ void read_rasters(const Scenario& scenario, bool has_census, Mistakes& mistakes)
   const EarlierState& earlier = problem.earlier;
   std::vector fields{scenario.normal_water,  earlier.greatest_depth,  earlier.arrival_time,
                      earlier.greatest_speed, earlier.greatest_hazard, earlier.peak_time,
-                     earlier.time_flooded};
+                     earlier.time_flooded,   earlier.peak_height};
   if (!has_census) {
     fields.insert(fields.begin(), {problem.bed, problem.manning_field, problem.infiltration_field,
                                    problem.initial_depth});
     for (const Level& level : problem.levels) fields.push_back(level.mask);
   }
+  mistakes.attempt([&] { earlier.nodes(); });
   for (const Field& field : fields) mistakes.attempt([&] { read_all(field, problem.grid()); });
 }
 

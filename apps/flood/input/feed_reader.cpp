@@ -3,6 +3,7 @@
 #include <fstream>
 #include <limits>
 #include <polder/input.hpp>
+#include <utility>
 
 #include "input/named_files.hpp"
 #include "input/refuse.hpp"
@@ -13,6 +14,8 @@ namespace flood {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr double kEnd = std::numeric_limits<double>::infinity();
 
 Series checked(Series series, const Quantity& quantity, const std::string& place) {
   const auto [least, peak] = std::ranges::minmax(series.values);
@@ -98,28 +101,19 @@ class LiveSeries {
   std::variant<Series, InputError> last_;
 };
 
-}  // namespace
-
-// Its last column is for people.
-std::vector<FeedRow> read_record(const fs::path& path) {
-  LineReader lines(path);
-  if (!lines.next().value_or("").starts_with("taken_at,series,time,value")) {
-    refuse(path.string(), "this is not the forcing_used.csv of an earlier run");
-  }
-  std::vector<FeedRow> rows;
-  while (const std::optional<std::string_view> line = lines.next()) {
-    const std::vector<std::string_view> cells = split(*line, ",");
-    if (cells.empty()) continue;
-    const auto number = [&](std::size_t column) {
-      const auto value = column + 1 < cells.size() ? parse_number(cells[column]) : std::nullopt;
-      if (!value) refuse(lines.place(), "this row is not as the run wrote it");
-      return *value;
-    };
-    rows.push_back({number(0), static_cast<std::uint64_t>(std::clamp(number(1), 0.0, 1e9)),
-                    number(2), number(3)});
-  }
-  return rows;
+std::function<Series(double, double)> replay_of(ForcingRecord::Taken taken) {
+  return [taken = std::move(taken), newest = -1.0, rows = Series()](double now, double) mutable {
+    const double due = std::prev(taken.updates.upper_bound(now))->first;
+    if (std::exchange(newest, due) != due) rows = taken.by(due);
+    return rows;
+  };
 }
+
+std::string one_name_for(const fs::path& path) {
+  return (fs::absolute(path) / "").lexically_normal();
+}
+
+}  // namespace
 
 void check_level(double level, const std::string& place) {
   if (!is_height(level) || level == -999) refuse(place, "{} is not a water level in metres", level);
@@ -130,10 +124,21 @@ FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const
     : top_(top), problem_(problem), datum_(datum), record_(record), statements_(statements) {
   if (!record.empty()) {
     polder::declare_input(record);
-    recorded_ = read_record(record);
+    recorded_ = std::make_unique<ForcingRecord>(record);
   }
-  add({"duration",
-       [duration = problem.duration](double, double) { return Series::constant(duration); }});
+  add_duration();
+}
+
+// A repeat that ends when the run did takes any lengthening at the same time.
+void FeedReader::add_duration() {
+  Feed feed{
+      .name = "duration",
+      .read = [duration = problem_.duration](double, double) { return Series::constant(duration); },
+      .source = "duration"};
+  if (recorded_ && recorded(feed).by(kEnd).values[0] == problem_.duration)
+    feed.read = replay_of(recorded(feed));
+  if (recorded_) is_longer_ = problem_.duration > recorded(feed).by(kEnd).values[0];
+  add(std::move(feed));
 }
 
 Series FeedReader::series(const Section& section, const Quantity& quantity,
@@ -156,12 +161,18 @@ Series FeedReader::series(const Section& section, const Quantity& quantity,
   statements_.add(file, quantity, top_.has("time_zone") ? top_.text("time_zone") : "",
                   problem_.start_time);
   feed.name = file.as_written;
+  feed.source = source_of(key, file.statements);
+  feed.factor = adjustment.factor;
+  feed.offset = adjustment.offset;
   Series series{{0}, {0}, quantity.between};
-  if (file.is_live) {
+  if (recorded_) {
+    replay_series(feed, quantity, section.place());
+  } else if (file.is_live) {
+    feed.live_file = one_name_for(file.path);
     feed.read = [adjust, live = LiveSeries(file, quantity, problem_.start_time)](
                     double now, double duration) mutable { return adjust(live(now, duration)); };
     feed.is_live = true;
-  } else if (record_.empty()) {
+  } else {
     polder::declare_input(file.path);
     series = checked(read_series(file, quantity, problem_.duration, problem_.start_time), quantity,
                      section.place(key));
@@ -173,22 +184,53 @@ Series FeedReader::series(const Section& section, const Quantity& quantity,
   return series;
 }
 
+const ForcingRecord::Taken& FeedReader::recorded(const Feed& feed) const {
+  return recorded_->find(feed, problem_.feeds.size(), problem_.start_time);
+}
+
+void FeedReader::replay_series(Feed& feed, const Quantity& quantity,
+                               const std::string& place) const {
+  ForcingRecord::Taken taken = recorded(feed);
+  const Series last = taken.by(kEnd);
+  const bool has_stopped = quantity.between == Series::Between::kHeld && last.values.back() == 0;
+  if (is_longer_ && last.times.back() < problem_.duration && !has_stopped) {
+    refuse(record_.string(),
+           "its {} ends at {:.12g} s. Shorten the duration, or leave out --repeat.", feed.name,
+           last.times.back());
+  }
+  if (taken.source && (taken.factor != feed.factor || taken.offset != feed.offset)) {
+    for (auto& [time, rows] : taken.updates) {
+      for (double& value : rows.values) {
+        if (taken.factor == 0 || (quantity.least >= 0 && taken.offset < 0 && value == 0)) {
+          refuse(record_.string(),
+                 "that run's factor and offset have wiped out values of {}, so no others can be "
+                 "applied. Keep them, or leave out --repeat.",
+                 feed.name);
+        }
+        value = (value - taken.offset) / taken.factor;
+      }
+      rows = adjusted(std::move(rows), {feed.factor, feed.offset}, quantity, place);
+    }
+  }
+  feed.read = replay_of(std::move(taken));
+}
+
+std::size_t FeedReader::add_grids(Feed feed, const RasterFile& file) {
+  feed.source = "grids";  // whose versions are those of the whole file, however it is read
+  if (recorded_) {
+    feed.read = replay_of(recorded(feed));
+  } else {
+    feed.live_file = one_name_for(file.path);
+  }
+  return add(std::move(feed));
+}
+
+void FeedReader::finish() const {
+  if (recorded_) recorded_->check_count(problem_.feeds.size());
+}
+
 std::size_t FeedReader::add(Feed feed) {
   const std::size_t number = problem_.feeds.size();
-  if (!record_.empty()) {
-    std::map<double, Series> versions;  // by when they were taken
-    for (const FeedRow& row : recorded_) {
-      if (row.feed != number) continue;
-      versions[row.taken_at].times.push_back(row.time);
-      versions[row.taken_at].values.push_back(row.value);
-    }
-    if (versions.empty() || versions.begin()->first != problem_.start_time) {
-      refuse(record_.string(), "it has no {} at {:.12g} s, so it is of another scenario", feed.name,
-             problem_.start_time);
-    }
-    feed.read = [versions](double now, double) { return (--versions.upper_bound(now))->second; };
-    feed.is_live = false;
-  }
   feed.is_editable = record_.empty() && !feed.is_live && !feed.has_versions();
   problem_.feeds.push_back(std::move(feed));
   return number;

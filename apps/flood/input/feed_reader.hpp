@@ -4,6 +4,8 @@
 
 #include "core/problem.hpp"
 #include "input/adjustment.hpp"
+#include "input/forcing_record.hpp"
+#include "input/raster_file.hpp"
 #include "input/section.hpp"
 #include "input/series_file.hpp"
 #include "input/statements.hpp"
@@ -25,19 +27,25 @@ class FeedReader {
   Series series(const Section& section, const Quantity& quantity,
                 const Adjustment& adjustment = {});
 
-  std::size_t add(Feed feed);  // returns its number
+  // Of live grids. Returns its number.
+  std::size_t add_grids(Feed feed, const RasterFile& file);
+
+  void finish() const;  // once all have been added
 
  private:
+  std::size_t add(Feed feed);
+  void add_duration();
+  void replay_series(Feed& feed, const Quantity& quantity, const std::string& place) const;
+  const ForcingRecord::Taken& recorded(const Feed& feed) const;
+
   const Section& top_;
   Problem& problem_;
   double datum_;
   std::filesystem::path record_;
   Statements& statements_;
-  std::vector<FeedRow> recorded_;
+  std::unique_ptr<const ForcingRecord> recorded_;
+  bool is_longer_ = false;  // than the run of that record
   std::map<std::filesystem::path, bool> is_live_;
 };
-
-// A run's forcing_used.csv. Throws InputError.
-std::vector<FeedRow> read_record(const std::filesystem::path& path);
 
 }  // namespace flood

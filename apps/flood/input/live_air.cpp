@@ -1,6 +1,8 @@
 #include "input/live_air.hpp"
 
+#include "core/air.hpp"
 #include "input/live_file.hpp"
+#include "input/open_versions.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -31,7 +33,7 @@ AirGrids laid_over_each_other(const std::vector<AirGrids>& versions) {
   return all;
 }
 
-class LiveAir {
+class LiveAir : public std::enable_shared_from_this<LiveAir> {
  public:
   LiveAir(AirFile file, const Quantity& quantity, Terrain terrain, double start_time)
       : file_(std::move(file)),
@@ -47,39 +49,68 @@ class LiveAir {
   AirGrids grids(std::span<const double> numbers, double duration) {
     std::vector<AirGrids> versions;
     for (const double number : numbers) versions.push_back(open(number));
-    for (const AirGrids& version : versions) require_same_axes(versions[0], version);
+    for (const double number : numbers) require_same_axes(numbers[0], number);
     AirGrids all = laid_over_each_other(versions);
     require_times(file_, all, start_time_, duration);
     return all;
   }
 
  private:
-  // With a node in each pixel.
+  // What is kept of a version whose file is closed.
+  struct Outline {
+    std::vector<double> times;
+    double pixel_size = 0;
+    std::optional<float> north_x;  // of its own axes
+  };
+
+  // With a node in each pixel, and in each cell around all that the nodes of a run may span.
   void check_values(const AirGrids& grids) const {
     const Window cells = terrain_.grid();
+    const Index widest = widest_spacing_for(grids);
+    const Window nodes = nodes_around(cells, widest);
+    const Window span{0, 0, (nodes.bottom - 1) * widest + 1, (nodes.right - 1) * widest + 1};
     const auto longest = static_cast<double>(std::max(cells.rows(), cells.columns()));
     const auto spacing = static_cast<Index>(std::clamp(grids.pixel_size, 1.0, longest));
-    const Window nodes{0, 0, (cells.rows() - 1) / spacing + 2, (cells.columns() - 1) / spacing + 2};
-    for (std::size_t time = 0; time < grids.times.size(); ++time) grids.read(time, nodes, spacing);
+    const Window within{0, 0, (span.bottom - 1) / spacing + 1, (span.right - 1) / spacing + 1};
+    for (std::size_t time = 0; time < grids.times.size(); ++time) {
+      grids.read(time, within, spacing);
+      for (const Edge edge : kEdges) grids.read(time, cells_on(edge, span), 1);
+    }
   }
 
-  void require_same_axes(const AirGrids& first, const AirGrids& later) const {
-    const auto north = [](const AirGrids& grids) {
-      return grids.axes ? grids.axes(0, 0).north_x : 2;
-    };
-    if (north(first) == north(later)) return;
+  void require_same_axes(double first, double later) const {
+    if (outlines_.at(first).north_x == outlines_.at(later).north_x) return;
     refuse(file_.raster.path,
            "its wind is along other axes than at first. Write it as it was then.");
   }
 
-  const AirGrids& open(double version) {
-    if (const auto found = opened_.find(version); found != opened_.end()) return found->second;
+  // It has its file open only while that is being read.
+  AirGrids open(double version) {
+    if (!outlines_.contains(version)) {
+      const auto whole = opened_[version];
+      outlines_[version] = {whole->times, whole->pixel_size,
+                            whole->axes ? std::optional(whole->axes(0, 0).north_x) : std::nullopt};
+    }
+    const Outline& outline = outlines_[version];
+    AirGrids grids{outline.times, outline.pixel_size};
+    const auto self = shared_from_this();
+    grids.read = [version, self](std::size_t time, const Window& nodes, Index spacing) {
+      return self->opened_[version]->read(time, nodes, spacing);
+    };
+    if (outline.north_x)
+      grids.axes = [version, self](Index row, Index column) {
+        return self->opened_[version]->axes(row, column);
+      };
+    return grids;
+  }
+
+  AirGrids read_copy(double version) const {
     AirFile copy = file_;
     copy.raster = live_.copy_of(version);
     Fingerprint fingerprint;
     AirGrids grids = open_air_grids(copy, quantity_, terrain_, fingerprint);
     LiveFile::agree_on(copy.raster, fingerprint);
-    return opened_.emplace(version, std::move(grids)).first->second;
+    return grids;
   }
 
   AirFile file_;
@@ -87,7 +118,8 @@ class LiveAir {
   const Quantity& quantity_;
   Terrain terrain_;
   double start_time_;
-  std::map<double, AirGrids> opened_;
+  std::map<double, Outline> outlines_;
+  OpenVersions<double, AirGrids> opened_{std::bind_front(&LiveAir::read_copy, this)};
 };
 
 }  // namespace

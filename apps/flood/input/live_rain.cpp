@@ -5,6 +5,7 @@
 
 #include "core/rain.hpp"
 #include "input/live_file.hpp"
+#include "input/open_versions.hpp"
 #include "input/rain_cube.hpp"
 #include "input/rain_periods.hpp"
 #include "input/refuse.hpp"
@@ -17,7 +18,11 @@ namespace fs = std::filesystem;
 // The parts of `old` before and after `newer`, and then that.
 void lay_over(std::vector<RainGrid>& old, const RainGrid& newer) {
   std::vector<RainGrid> parts;
-  for (const RainGrid& grid : old) {
+  for (RainGrid& grid : old) {
+    if (grid.times.back() <= newer.times.front() || grid.times.front() >= newer.times.back()) {
+      if (grid.times.front() < grid.times.back()) parts.push_back(std::move(grid));
+      continue;
+    }
     for (const auto& [from, until] : {std::pair(grid.times.front(), newer.times.front()),
                                       std::pair(newer.times.back(), grid.times.back())}) {
       if (std::max(from, grid.times.front()) >= std::min(until, grid.times.back())) continue;
@@ -44,7 +49,7 @@ std::vector<RainGrid> runs_of(const RainGrid& grid) {
   return runs;
 }
 
-class LiveRain {
+class LiveRain : public std::enable_shared_from_this<LiveRain> {
  public:
   LiveRain(RainFile file, Terrain terrain, const Window& cells, double start_time)
       : file_(std::move(file)),
@@ -76,16 +81,34 @@ class LiveRain {
   }
 
  private:
-  const RainGrid& open(double version, double duration) {
-    const std::pair key(version, duration);
-    if (const auto found = opened_.find(key); found != opened_.end()) return found->second;
+  using Key = std::pair<double, double>;  // a version and a duration
+
+  // It has its file open only while that is being read.
+  RainGrid open(double version, double duration) {
+    const Key key(version, duration);
+    if (!outlines_.contains(key)) {
+      const auto whole = opened_[key];
+      outlines_[key] = {.cells = cells_, .times = whole->times, .gaps = whole->gaps};
+    }
+    RainGrid grid = outlines_[key];
+    grid.pixel_over = [key, self = shared_from_this()](Index row, Index column) {
+      return self->opened_[key]->pixel_over(row, column);
+    };
+    grid.rates = [key, self = shared_from_this()](std::size_t period,
+                                                  std::span<const PixelRun> pixels) {
+      return self->opened_[key]->rates(period, pixels);
+    };
+    return grid;
+  }
+
+  RainGrid read_copy(const Key& key) const {
+    const auto [version, duration] = key;
     RainFile copy = file_;
     copy.raster = live_.copy_of(version);
     Fingerprint fingerprint;
     RainGrid grid = read_rain_grid(copy, terrain_, start_time_, duration, fingerprint);
-    grid.cells = cells_;
     LiveFile::agree_on(copy.raster, fingerprint);
-    return opened_.emplace(key, std::move(grid)).first->second;
+    return grid;
   }
 
   RainFile file_;
@@ -93,7 +116,8 @@ class LiveRain {
   Terrain terrain_;
   Window cells_;
   double start_time_;
-  std::map<std::pair<double, double>, RainGrid> opened_;  // by version and duration
+  std::map<Key, RainGrid> outlines_;
+  OpenVersions<Key, RainGrid> opened_{std::bind_front(&LiveRain::read_copy, this)};
 };
 
 }  // namespace
@@ -118,7 +142,8 @@ Feed live_rain(const RainFile& file, const Terrain& terrain, const Window& cells
   const auto rain = std::make_shared<LiveRain>(file, terrain, cells, start_time);
   return {.name = file.raster.as_written,
           .read = std::bind_front(&LiveRain::read, rain),
-          .grids = std::bind_front(&LiveRain::grids, rain)};
+          .grids = std::bind_front(&LiveRain::grids, rain),
+          .rained_on = cells};
 }
 
 }  // namespace flood

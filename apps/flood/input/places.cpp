@@ -142,6 +142,12 @@ Window strip_cells(const Section& section, const Terrain& terrain) {
   return cells;
 }
 
+Segment box_corners(const Section& section, const Terrain& terrain) {
+  const Box box = box_of(section);
+  const Placement& map = terrain.placement();
+  return {{{map.row(box.north), map.column(box.west)}, {map.row(box.south), map.column(box.east)}}};
+}
+
 Window point_cell(const Section& section, const Terrain& terrain) {
   return cell_under(section.number("x"), section.number("y"), section, terrain);
 }

@@ -21,6 +21,9 @@ GridPoint grid_point(const Section& section, std::string_view key, const Terrain
 // The cells of `box`, which keeps its length even if it is narrower than a cell.
 Window strip_cells(const Section& section, const Terrain& terrain);
 
+// The north-west and south-east corners of `box`.
+Segment box_corners(const Section& section, const Terrain& terrain);
+
 // The cells of `box`, NODATA included.
 Window box_cells(const Section& section, const Terrain& terrain);
 

@@ -15,6 +15,7 @@ constexpr Index kValleyLength = 64;
 constexpr std::size_t kLeastValleyLength = 4;  // anything shorter is the bed's roughness
 constexpr Index kRimStretch = 16;              // only the lowest place in each is looked at
 constexpr Index kThickestBuilding = 512;
+constexpr Index kLargestSquare = 16;  // a million of which take some seconds to read
 
 Index distance(const Finding& one, const Finding& other) {
   return std::max(std::abs(one.row - other.row), std::abs(one.column - other.column));
@@ -26,9 +27,9 @@ Index to_far_side(const Finding& cell, const Window& window) {
 }
 
 // The first ground when one looks inward from each of these cells on an edge.
-std::vector<Finding> rim_seen_from(const Problem& problem, Edge edge, const Window& cells) {
+std::vector<Finding> rim_seen_from(const Problem& problem, Edge edge, const Window& cells,
+                                   bool counts_edges) {
   constexpr Index kCellsAhead = 64;
-  const bool counts_edges = !std::ranges::all_of(problem.outflows, &Outflow::is_whole_edge);
   const Index down = -rows_toward(edge);
   const Index across = -columns_toward(edge);
   std::vector<Window> lines;  // the next cell of each that has met no ground
@@ -78,19 +79,32 @@ Finding valley_floor(const Problem& problem, const Finding& end) {
 }
 
 // The stretches of the rim that begin in these cells, each with its lowest cell first.
-std::vector<std::vector<Finding>> rim_stretches(const Problem& problem, const Window& cells) {
+std::vector<std::vector<Finding>> rim_stretches(const Problem& problem, const Window& cells,
+                                                bool counts_edges) {
   std::vector<std::vector<Finding>> stretches;
   for (const Edge edge : kEdges) {
     const Window side = cells_on(edge, problem.grid());
     for_each_cell(side & cells, [&](Index row, Index column) {
       if ((rows_toward(edge) == 0 ? row : column) % kRimStretch != 0) return;
       std::vector<Finding> rim = rim_seen_from(
-          problem, edge, side & Window{row, column, row + kRimStretch, column + kRimStretch});
+          problem, edge, side & Window{row, column, row + kRimStretch, column + kRimStretch},
+          counts_edges);
       std::ranges::sort(rim, std::less());
       if (!rim.empty()) stretches.push_back(std::move(rim));
     });
   }
   return stretches;
+}
+
+std::vector<Window> rained_on(const Problem& problem) {
+  std::vector<Window> windows;
+  windows.reserve(problem.rains.size());
+  for (const Rain& rain : problem.rains) windows.push_back(rain.cells);
+  for (const RainGrid& rain : problem.rain_grids) windows.push_back(rain.cells);
+  for (const Feed& feed : problem.feeds) {
+    if (feed.grids) windows.push_back(feed.rained_on);
+  }
+  return windows;
 }
 
 // Where water is followed from: each inflow's cells, and the middle of each rain.
@@ -101,8 +115,7 @@ std::vector<std::vector<Window>> sources_of(const Problem& problem) {
                                                         std::midpoint(cells.left, cells.right))};
     if (std::ranges::count(sources, middle) == 0) sources.push_back(middle);
   };
-  for (const Rain& rain : problem.rains) add_middle(rain.cells);
-  for (const RainGrid& rain : problem.rain_grids) add_middle(rain.cells);
+  std::ranges::for_each(rained_on(problem), add_middle);
   for (const Inflow& inflow : problem.inflows) sources.push_back(inflow.cells);
   return sources;
 }
@@ -121,7 +134,7 @@ Finding lowest_of(const Problem& problem, std::span<const Window> windows) {
 }
 
 bool has_rim_on(Edge side, const Finding& cell, const Problem& problem, Spill& spill) {
-  for (Index away = 1; away <= kThickestBuilding; ++away) {
+  for (Index away = spill.side(); away <= kThickestBuilding; away += spill.side()) {
     const Index row = cell.row + away * rows_toward(side);
     const Index column = cell.column + away * columns_toward(side);
     if (!problem.grid().contains(row, column)) break;
@@ -182,34 +195,84 @@ std::vector<Finding> dead_ends(const Problem& problem, Spill& spill, const Findi
   return ends;
 }
 
+// The value of each of these is the negated rise.
+Finding worst_dam_of(const Problem& problem, Spill& spill, const Finding& source,
+                     const Pond& pond) {
+  const Finding& lowest = pond.cells[0];
+  if (std::isinf(pond.level))
+    return lowest.value + kHarmlessRise < source.value ? Finding{-kWall, lowest.row, lowest.column}
+                                                       : Finding();
+  Finding worst;
+  for (const Finding& end : dead_ends(problem, spill, source, pond)) {
+    if (initial_surface(problem, end) + kHarmlessRise >= pond.level) continue;
+    const double rise = pond.level - valley_floor(problem, end).value;
+    if (std::min(rise, source.value - end.value) > 2 * roughness_around(problem, end))
+      worst = std::min(worst, {-rise, end.row, end.column});
+  }
+  return worst;
+}
+
+// A course that is too long is followed again in larger squares.
+Finding worst_dam_below(const Problem& problem, const Finding& source) {
+  Finding worst;
+  for (Index side = 1; side <= kLargestSquare; side *= 4) {
+    Spill spill(problem, source, side);
+    const Course course = course_of(spill);
+    for (const Pond& pond : course.ponds)
+      worst = std::min(worst, worst_dam_of(problem, spill, source, pond));
+    if (!course.is_cut_short || -worst.value > kHarmlessRise) return worst;
+  }
+  return {kCourseUnknown};
+}
+
+// Rain needs no course to get to a valley. A pond is raised from its end until it finds a way out,
+// spills to lower ground, or is kValleyLength long.
+Finding dam_of_rain_at(const Problem& problem, const Finding& end) {
+  Spill spill(problem, end);
+  Pond pond{end.value};
+  Finding cell = spill.next();
+  for (; cell.exists(); cell = spill.next()) {
+    pond.level = std::max(pond.level, cell.value);
+    const Index length = distance(cell, end);
+    if (length >= kValleyLength || spill.exit_at(cell) != Spill::Exit::kNone ||
+        (length > kRimStretch && cell.value < end.value))
+      break;
+    pond.cells.push_back(cell);
+  }
+  std::erase_if(pond.cells,
+                [&](const Finding& one) { return one.value + kHarmlessRise >= pond.level; });
+  if (!cell.exists() || pond.cells.empty()) return {};
+  std::ranges::sort(pond.cells, std::less());
+  return worst_dam_of(problem, spill, {pond.level}, pond);
+}
+
 }  // namespace
 
 Finding worst_dam_below_sources(const Problem& problem, const Window& cells) {
   Finding worst;
   for (const std::vector<Window>& windows : sources_of(problem)) {
-    if (!cells.contains(windows[0].top, windows[0].left)) continue;
-    const Finding source = lowest_of(problem, windows);
-    Spill spill(problem, source);
-    for (const Pond& pond : ponds_on_course(spill)) {
-      const Finding& lowest = pond.cells[0];
-      if (std::isinf(pond.level)) {
-        if (lowest.value + kHarmlessRise < source.value)
-          worst = std::min(worst, {-kWall, lowest.row, lowest.column});
-        continue;
-      }
-      for (const Finding& end : dead_ends(problem, spill, source, pond)) {
-        if (initial_surface(problem, end) + kHarmlessRise >= pond.level) continue;
-        const double rise = pond.level - valley_floor(problem, end).value;
-        if (std::min(rise, source.value - end.value) > 2 * roughness_around(problem, end))
-          worst = std::min(worst, {-rise, end.row, end.column});
-      }
-    }
+    if (cells.contains(windows[0].top, windows[0].left))
+      worst = std::min(worst, worst_dam_below(problem, lowest_of(problem, windows)));
+  }
+  return std::min(worst, worst_dam_on_rim(problem, cells, rained_on(problem)));
+}
+
+Finding worst_dam_on_rim(const Problem& problem, const Window& cells, std::span<const Window> wet) {
+  Finding worst;
+  if (wet.empty()) return worst;
+  for (const std::vector<Finding>& stretch : rim_stretches(problem, cells, true)) {
+    const auto falls_there = [&](const Window& rain) {
+      return rain.contains(stretch[0].row, stretch[0].column);
+    };
+    if (std::ranges::any_of(wet, falls_there))
+      worst = std::min(worst, dam_of_rain_at(problem, stretch[0]));
   }
   return worst;
 }
 
 Finding lowest_valley_on_rim(const Problem& problem, const Window& cells) {
-  std::vector<std::vector<Finding>> stretches = rim_stretches(problem, cells);
+  std::vector<std::vector<Finding>> stretches = rim_stretches(
+      problem, cells, !std::ranges::all_of(problem.outflows, &Outflow::is_whole_edge));
   std::ranges::sort(stretches, std::less());
   Finding lowest;
   for (const std::vector<Finding>& stretch : stretches) {

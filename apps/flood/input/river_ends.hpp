@@ -1,7 +1,7 @@
 // Where the terrain's rivers end: at a way out, or at a wall on the terrain's rim.
 #pragma once
 
-#include "core/problem.hpp"
+#include "input/watercourse.hpp"
 
 namespace flood {
 
@@ -17,5 +17,12 @@ Finding lowest_valley_on_rim(const Problem& problem, const Window& cells);
 
 // The height of a cell's water at the start, or of its ground if it is dry.
 double initial_surface(const Problem& problem, const Finding& cell);
+
+// The value of that finding if it has found no dam, but a course was too long to follow.
+inline constexpr double kCourseUnknown = -kHarmlessRise;
+inline constexpr std::size_t kCellsAlwaysFollowed = 1 << 27;
+
+// The same for the valleys that end in these cells, if they lie in any of the `wet` windows.
+Finding worst_dam_on_rim(const Problem& problem, const Window& cells, std::span<const Window> wet);
 
 }  // namespace flood

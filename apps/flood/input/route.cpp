@@ -8,8 +8,6 @@
 namespace flood {
 namespace {
 
-using Segment = std::array<GridPoint, 2>;
-
 double distance(const GridPoint& one, const GridPoint& other) {
   const double down = other.row - one.row;
   const double across = other.column - one.column;
@@ -38,39 +36,45 @@ Route::Route(const Section& section, const Terrain& terrain, const Problem& prob
       from_(grid_point(section, "from", terrain)),
       to_(grid_point(section, "to", terrain)),
       cells_(distance(from_, to_)) {
-  if (cells_ > 0 && end_at(from_, 0).cell() != end_at(to_, 0).cell()) return;
+  if (cells_ > 0 && end_at(from_, from_).cell() != end_at(to_, to_).cell()) return;
   refuse(section.place("to"),
          "from and to lie in one cell, so no water would move. Put them at least {:.6g} apart.",
          terrain.placement().cell_width);
 }
 
-std::vector<Pipe::Strand> Route::strands(double width) const {
-  std::vector<Pipe::Strand> all(
-      static_cast<std::size_t>(std::max(width / problem_.cell_size + 0.25, 1.0)));
-  double aside = -0.5 * static_cast<double>(all.size() - 1);
-  for (Pipe::Strand& strand : all) {
-    strand = {end_at(from_, aside), end_at(to_, aside)};
-    ++aside;
+Pipe Route::pipe(double width, std::variant<Pump, Culvert> kind) const {
+  Pipe pipe{.kind = std::move(kind)};
+  const auto count = static_cast<int>(std::max(width / problem_.cell_size + 0.25, 1.0));
+  for (int strand = 0; strand < count; ++strand) {
+    const GridPoint from = beside(from_, strand - 0.5 * (count - 1));
+    const GridPoint to = beside(to_, strand - 0.5 * (count - 1));
+    pipe.strands.push_back({end_at(from, from_), end_at(to, to_)});
+    pipe.strands_of_0_4.push_back({end_at(from, from), end_at(to, to)});
   }
-  return all;
+  return pipe;
 }
 
-// A cell lies on that side of a levee where its centre is. So this is the nearest centre on the
-// point's own side.
-Pipe::End Route::end_at(GridPoint point, double cells_aside) const {
+GridPoint Route::beside(GridPoint point, double cells_aside) const {
   point.row += cells_aside / cells_ * (to_.column - from_.column);
   point.column -= cells_aside / cells_ * (to_.row - from_.row);
+  return point;
+}
+
+// A cell lies on that side of a levee where its centre is. So this is the centre nearest to `point`
+// on the side of the end that was `stated`.
+Pipe::End Route::end_at(const GridPoint& point, const GridPoint& stated) const {
   const Pipe::End own{std::clamp<Index>(static_cast<Index>(point.row), 0, problem_.rows - 1),
                       std::clamp<Index>(static_cast<Index>(point.column), 0, problem_.columns - 1)};
   const auto rank_of = [&](const Pipe::End& cell) {
     const GridPoint centre{static_cast<double>(cell.row) + 0.5,
                            static_cast<double>(cell.column) + 0.5};
-    const auto is_between = [&](const Levee& levee) { return crosses({point, centre}, levee); };
+    const auto is_between = [&](const Levee& levee) { return crosses({stated, centre}, levee); };
     return std::pair(std::ranges::any_of(problem_.levees, is_between), distance(point, centre));
   };
   if (!rank_of(own).first) return own;
   Pipe::End best = own;
-  for_each_cell(own.cell().grown(1) & problem_.grid(), [&](Index row, Index column) {
+  const Index reach = 1 + static_cast<Index>(std::ceil(distance(point, stated)));
+  for_each_cell(own.cell().grown(reach) & problem_.grid(), [&](Index row, Index column) {
     best = std::ranges::min(best, {row, column}, {}, rank_of);
   });
   return best;

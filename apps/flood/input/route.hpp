@@ -13,11 +13,12 @@ class Route {
 
   double length() const { return cells_ * problem_.cell_size; }
 
-  // Side by side, since one cell cannot pass the flow of a wider mouth.
-  std::vector<Pipe::Strand> strands(double width) const;
+  // Its strands lie side by side, since one cell cannot pass the flow of a wider mouth.
+  Pipe pipe(double width, std::variant<Pump, Culvert> kind) const;
 
  private:
-  Pipe::End end_at(GridPoint point, double cells_aside) const;
+  GridPoint beside(GridPoint point, double cells_aside) const;
+  Pipe::End end_at(const GridPoint& point, const GridPoint& stated) const;
 
   const Problem& problem_;
   GridPoint from_;

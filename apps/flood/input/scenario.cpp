@@ -28,8 +28,6 @@ namespace {
 constexpr double kMostReports = 1e6;
 constexpr double kMostFrames = 10'000;
 
-constexpr double kLongestGapForWarnings = 900;  // s
-
 constexpr float kMostArrivalDepth = 5;  // m. More is likely to be in centimetres
 
 toml::table parse(const std::filesystem::path& file) {
@@ -57,6 +55,10 @@ class Reader {
     read_top(record);
     read_sections();
     if (!terrain_) return std::move(scenario_);
+    problem_.records.peak_height = problem_.records.greatest_level &&
+                                   (!problem_.breaches.empty() || problem_.earlier.greatest_depth);
+    if (!mistakes_.any() && top_.has("initial_state"))
+      attempt([&] { finish_initial_state(top_, terrain(), scenario_); });
     if (!mistakes_.any()) problem_.requirements = outflow_requirements(scenario_, outflow_places_);
     const std::vector<Requirement>& of_rasters = terrain().open_requirements();
     problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
@@ -65,9 +67,9 @@ class Reader {
       problem_.requirements.insert(problem_.requirements.begin(),
                                    sites_on_ground(sites_, terrain()));
     std::ranges::move(of_structures_, std::back_inserter(problem_.requirements));
+    if (!mistakes_.any()) attempt([&] { feeds().finish(); });
     if (surge_) attempt([&] { surge_->finish(); });
-    if (!mistakes_.any() && top_.has("initial_state"))
-      attempt([&] { read_earlier_nodes(scenario_); });
+
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -188,7 +190,7 @@ class Reader {
     each("breach", {"box", "start", "level", "duration", "bottom", "name"},
          [&](const Section& section) {
            Breach& breach = problem_.breaches.emplace_back(
-               read_breach(section, top_, terrain(), scenario_.start));
+               read_breach(section, top_, terrain(), problem_, scenario_.start));
            breach.name = structure_name(section, "breach");
            of_structures_.push_back(lowers_something(breach, problem_, section.place("bottom")));
          });
@@ -392,7 +394,7 @@ class Reader {
                             : rain_reading(stated, terrain, from, until);
     });
     if (file.is_live) {
-      feeds().add(live_rain(file, terrain(), cells, problem_.start_time));
+      feeds().add_grids(live_rain(file, terrain(), cells, problem_.start_time), file.raster);
     } else {
       problem_.rain_grids.push_back(
           read_rain_grid(file, terrain(), problem_.start_time, problem_.duration, fingerprint_));
@@ -406,13 +408,8 @@ class Reader {
     sites_.push_back({section.place(), {cell}});
     if (section.has("warning_level")) {
       check_level(section.number("warning_level"), section.place("warning_level"));
-      if (!top_.has("gauge_every") || problem_.gauge_every > kLongestGapForWarnings) {
-        refuse(section.place("warning_level"),
-               "a warning_level is compared with the gauge's reports, so a peak between them would "
-               "be missed. Set gauge_every to {} or less.",
-               kLongestGapForWarnings);
-      }
       scenario_.warning_levels[problem_.gauges.size()] = section.number("warning_level");
+      return {name, cell.top, cell.left, section.number("warning_level") - scenario_.datum};
     }
     return {name, cell.top, cell.left};
   }
@@ -485,7 +482,8 @@ Scenario read_scenario(const ScenarioSource& source) {
 Scenario read_scenario_despite(Mistakes& mistakes, const ScenarioSource& source) {
   const std::filesystem::path& file = source.file;
   toml::table table = parse(file);
-  for (const Setting& setting : source.settings) mistakes.attempt([&] { apply(setting, table); });
+  for (const Setting& setting : widest_first(source.settings))
+    mistakes.attempt([&] { apply(setting, table); });
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.
   const auto title = full.stem() == "scenario" ? full.parent_path().filename() : full.stem();

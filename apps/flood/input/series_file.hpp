@@ -46,8 +46,8 @@ inline constexpr Quantity kEastWind{"eastward wind",          "east", kSpeeds, S
 inline constexpr Quantity kNorthWind{"northward wind",         "north", kSpeeds, Subject::kWind,
                                      Series::Between::kLinear, -98,     98};
 inline constexpr Quantity kWindDirection{
-    "wind direction",         "direction", kDirections, Subject::kDirection,
-    Series::Between::kLinear, 0,           360};
+    "wind direction",          "direction", kDirections, Subject::kDirection,
+    Series::Between::kTurning, 0,           360};
 inline constexpr Quantity kPressure{
     "pressure at sea level",  "pressure", kPressures, Subject::kPressure,
     Series::Between::kLinear, 850,        1100};

@@ -36,10 +36,13 @@ void set_in(toml::table& table, Path path, const Setting& setting);
 // The path begins with one section's name or number, or else is for all of them.
 void set_in_sections(toml::array& sections, std::string_view kind, Path path,
                      const Setting& setting) {
+  bool is_name = false;
   for (toml::node& section : sections) {
-    if (path.size() > 1 && (*section.as_table())["name"] == path[0])
-      return set_in(*section.as_table(), path.subspan(1), setting);
+    if (path.size() == 1 || (*section.as_table())["name"] != path[0]) continue;
+    set_in(*section.as_table(), path.subspan(1), setting);
+    is_name = true;
   }
+  if (is_name) return;
   if (!parse_number(path[0])) {
     for (toml::node& section : sections) set_in(*section.as_table(), path, setting);
     return;
@@ -54,8 +57,13 @@ void set_in_sections(toml::array& sections, std::string_view kind, Path path,
 
 void set_in(toml::table& table, Path path, const Setting& setting) {
   const std::string key = lower_case(path[0]);
-  if (path.size() == 1 && !setting.value.empty())
-    return assign(table, key, setting.value, setting.place);
+  if (path.size() == 1 && !setting.value.empty()) {
+    // A file's name leaves what is stated about the file.
+    const bool renames =
+        table[key]["file"] && parsed(setting.value, setting.place)["value"].is_string();
+    return renames ? assign(*table[key].as_table(), "file", setting.value, setting.place)
+                   : assign(table, key, setting.value, setting.place);
+  }
   if (!table.contains(key)) {
     refuse(setting.place,
            "in {}, \"{}\" is neither a key that the scenario has there, nor the name of a section",
@@ -76,6 +84,12 @@ void set_in(toml::table& table, Path path, const Setting& setting) {
 }
 
 }  // namespace
+
+std::vector<Setting> widest_first(std::vector<Setting> settings) {
+  std::ranges::stable_sort(settings, {},
+                           [](const Setting& setting) { return split(setting.key, ".").size(); });
+  return settings;
+}
 
 void apply(const Setting& setting, toml::table& scenario) {
   const std::vector<std::string_view> path = split(setting.key, ".");

@@ -5,7 +5,9 @@
 #include <fstream>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
+#include "input/moved_ground.hpp"
 #include "input/node_text.hpp"
 #include "input/refuse.hpp"
 #include "input/section.hpp"
@@ -19,6 +21,11 @@ using Json = nlohmann::json;
 constexpr int kFormat = 2;
 constexpr int kFormatWithoutVelocities = 1;  // of the releases up to 0.3.0
 constexpr const char* kKey = "initial_state";
+
+// A job keeps a copy only of a small file, and needs the attributes whenever a worker starts. So a
+// long memory of structures has a file of its own, which the attribute names.
+constexpr std::size_t kLongestAttribute = 1 << 20;
+constexpr const char* kStructuresFile = "structures.json";
 
 // JSON has no wider integers.
 using Halves = std::array<std::int64_t, 2>;
@@ -114,39 +121,58 @@ Field opened_late(std::function<Field()> open) {
   };
 }
 
-// What stays where the ground's height is not the state's.
-enum class Keep { kDepths, kLevels, kUnstated };
+std::optional<Section> statements_in(const Section& top) {
+  if (!top.has_table(kKey)) return std::nullopt;
+  return top.table(kKey, {"file", "keep_peaks", "keep"});
+}
 
-Field on_new_ground(const Field& depth, const Field& ground, const Terrain& terrain, Keep keep,
-                    const RasterFile& store) {
-  constexpr double kTolerance = 0.005;  // m, well above a float's rounding of any height
-  return [=, bed = terrain.bed()](const Window& window, std::span<float> depths) {
-    std::vector<float> before(depths.size());
-    std::vector<float> now(depths.size());
-    depth(window, depths);
-    ground(window, before);
-    bed(window, now);
-    for (Index cell = 0; cell < std::ssize(depths); ++cell) {
-      const double rise = now[cell] + terrain.datum() - before[cell];
-      if (depths[cell] == 0 || std::abs(rise) < kTolerance) continue;
-      if (keep == Keep::kUnstated) {
-        refuse(store.path,
-               "the terrain's height under its water has changed, as in row {}, column {}. Say "
-               "what is to stay there: write {}, or \"depths\".",
-               window.top + cell / window.columns(), window.left + cell % window.columns(),
-               store.stating(R"(keep = "levels")"));
-      }
-      // A film that rain has left has no level to keep, and would fill ground that is now lower.
-      constexpr float kFilm = 0.01F;
-      if (depths[cell] > kFilm)
-        depths[cell] = static_cast<float>(std::max(depths[cell] - rise, 0.0));
+RasterFile store_in(const Section& top) {
+  const std::optional<Section> stated = statements_in(top);
+  return {.path = stated ? stated->location("file") : top.location(kKey),
+          .key = kKey,
+          .as_written = stated ? stated->text("file") : top.text(kKey)};
+}
+
+Field layer_of(RasterFile file, const Terrain& terrain, const char* name, bool is_signed) {
+  file.variable = name;
+  file.statements["variable"] = fmt::format("{:?}", name);
+  return opened_late([terrain, file, is_signed] {
+    const auto raster = std::make_shared<const Raster>(file, Raster::Holds::kNumbers);
+    check_cells(*raster, terrain);
+    return terrain.state(raster, is_signed);
+  });
+}
+
+std::string read_structures_file(const std::filesystem::path& path) {
+  if (!exists(path)) {
+    refuse(path.string(), "it is missing. Copy it from the {} that the earlier run wrote.",
+           kStateStore);
+  }
+  const polder::InputInParts input(path);
+  std::string text = (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+  input.check({{{0, std::as_bytes(std::span(text))}}});
+  return text;
+}
+
+void read_earlier_nodes(Scenario& scenario) {
+  const std::string text = read_attributes(scenario.initial_state).structures;
+  if (text.empty()) return;
+  scenario.problem.earlier.nodes = [text, copy = std::make_shared<const Scenario>(scenario)] {
+    auto nodes = nodes_in(
+        text == kStructuresFile ? read_structures_file(copy->initial_state / text) : text, *copy);
+    if (!nodes) {
+      refuse(
+          copy->initial_state.string(),
+          R"(its attribute "structures" is damaged. Restore it, or delete it to start with empty )"
+          "pipes and with no breach that a level has set off.");
     }
+    return std::move(*nodes);
   };
 }
 
 }  // namespace
 
-std::string describe_state(const Scenario& scenario, const Tables& tables) {
+StateTexts describe_state(const Scenario& scenario, const Tables& tables) {
   const Report& report = tables.reports.back();
   Json totals;
   for_each_total(report.totals, [&](const char* name, Volume volume) {
@@ -161,29 +187,51 @@ std::string describe_state(const Scenario& scenario, const Tables& tables) {
                   {"totals", totals.dump()}};
   if (const std::string names = names_of(scenario.problem.records); !names.empty())
     attributes["record"] = names;
-  if (!tables.nodes.empty()) attributes["structures"] = describe_nodes(scenario, tables.nodes);
-  return attributes.dump();
+  StoreFiles files;
+  if (!tables.nodes.empty()) {
+    const std::string text = describe_nodes(scenario, tables.nodes);
+    if (text.size() > kLongestAttribute) files.emplace_back(kStructuresFile, text);
+    attributes["structures"] = files.empty() ? text : kStructuresFile;
+  }
+  return {attributes.dump(), files};
 }
 
-void read_earlier_nodes(Scenario& scenario) {
-  const std::string text = read_attributes(scenario.initial_state).structures;
-  if (text.empty()) return;
-  auto nodes = nodes_in(text, scenario);
-  if (!nodes) {
-    refuse(scenario.initial_state.string(),
-           R"(its attribute "structures" is damaged. Restore it, or delete it to start with empty )"
-           "pipes and with no breach that a level has set off.");
+void finish_initial_state(const Section& top, const Terrain& terrain, Scenario& scenario) {
+  read_earlier_nodes(scenario);
+  Problem& problem = scenario.problem;
+  const RasterFile store = store_in(top);
+  const auto layer_if_any = [store, terrain](const char* name) {
+    return exists(std::filesystem::path(store.path) / name) ? layer_of(store, terrain, name, true)
+                                                            : Field();
+  };
+  const auto grounds = [=, breached = breached_at_start(problem)] {
+    const Field ground = layer_if_any(kGroundLayer);
+    return Grounds{ground, ground ? layer_if_any(kBreachedLayer) : Field(), terrain.bed(), breached,
+                   terrain.datum()};
+  };
+  const std::optional<Section> stated = statements_in(top);
+  const Keep keep = stated && stated->has("keep")
+                        ? static_cast<Keep>(stated->choice("keep", {"depths", "levels"}))
+                        : Keep::kUnstated;
+  problem.initial_depth = opened_late(
+      [=, depth = problem.initial_depth] { return depths_on(grounds(), depth, keep, store); });
+  for (auto [flow, side] : {std::pair(&problem.earlier.east, Edge::kEast),
+                            std::pair(&problem.earlier.south, Edge::kSouth)}) {
+    *flow = opened_late(
+        [=, old = *flow, side = side, depth = problem.initial_depth, grid = problem.grid()] {
+          return flows_on(grounds(), old, side, depth, grid);
+        });
   }
-  scenario.problem.earlier.nodes = std::move(*nodes);
+  if (!problem.earlier.greatest_depth || !problem.records.peak_height) return;
+  problem.earlier.peak_height =
+      opened_late([=, depth = problem.earlier.greatest_depth, least = problem.arrival_depth] {
+        return peak_heights_on(grounds(), layer_if_any(kPeakHeightLayer), depth, least);
+      });
 }
 
 void read_initial_state(const Section& top, const Terrain& terrain, Scenario& scenario) {
-  const std::optional<Section> stated =
-      top.has_table(kKey) ? std::optional(top.table(kKey, {"file", "keep_peaks", "keep"}))
-                          : std::nullopt;
-  const RasterFile store{.path = stated ? stated->location("file") : top.location(kKey),
-                         .key = kKey,
-                         .as_written = stated ? stated->text("file") : top.text(kKey)};
+  const std::optional<Section> stated = statements_in(top);
+  const RasterFile store = store_in(top);
   // The job has a copy of the attributes, so a state may be deleted once the run has been saved.
   if (std::error_code error; !exists(std::filesystem::path(store.path) / ".zattrs", error)) {
     stated ? stated->path("file") : top.path(kKey);
@@ -201,27 +249,12 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   }
 
   const auto layer = [&](const char* name, bool is_signed = false) {
-    RasterFile file = store;
-    file.variable = name;
-    file.statements["variable"] = fmt::format("{:?}", name);
-    return opened_late([terrain, file, is_signed] {
-      const auto raster = std::make_shared<const Raster>(file, Raster::Holds::kNumbers);
-      check_cells(*raster, terrain);
-      return terrain.state(raster, is_signed);
-    });
+    return layer_of(store, terrain, name, is_signed);
   };
   scenario.initial_state = store.path;
   Problem& problem = scenario.problem;
   problem.start_time = earlier.time;
-  const Keep keep = stated && stated->has("keep")
-                        ? static_cast<Keep>(stated->choice("keep", {"depths", "levels"}))
-                        : Keep::kUnstated;
-  problem.initial_depth = opened_late([store, terrain, keep, depth = layer("depth"),
-                                       ground = layer(kGroundLayer, true)] {
-    const bool has_ground = exists(std::filesystem::path(store.path) / kGroundLayer);
-    return has_ground && keep != Keep::kDepths ? on_new_ground(depth, ground, terrain, keep, store)
-                                               : depth;
-  });
+  problem.initial_depth = layer("depth");
   problem.earlier = {.east = layer("east_flow", true),
                      .south = layer("south_flow", true),
                      .totals = earlier.totals};

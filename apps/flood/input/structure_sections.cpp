@@ -1,7 +1,9 @@
 #include "input/structure_sections.hpp"
 
 #include <cmath>
+#include <utility>
 
+#include "core/breaches.hpp"
 #include "core/stairs.hpp"
 #include "input/crest_lines.hpp"
 #include "input/named_files.hpp"
@@ -26,22 +28,100 @@ float positive_up_to(const Section& section, std::string_view key, double most,
   return static_cast<float>(section.number(key));
 }
 
-// The faces of a stair share the line's true length, each by how squarely it meets the line.
-void add_crests(const CrestLine& line, std::size_t end, const Terrain& terrain, Levee& levee) {
-  const Placement& map = terrain.placement();
-  const Window grid = terrain.grid();
-  const GridPoint from{map.row(line.points.y[end - 1]), map.column(line.points.x[end - 1])};
-  const GridPoint to{map.row(line.points.y[end]), map.column(line.points.x[end])};
-  const double down = to.row - from.row;
-  const double across = to.column - from.column;
-  const double length = std::sqrt(down * down + across * across);
-  levee.drawn.push_back({from, to});
-  walk_stair(from, to, [&](const CellFace& face, double share) {
-    if ((face.both_cells() & grid) != face.both_cells()) return;
-    const double crest = line.crests[end - 1] + share * (line.crests[end] - line.crests[end - 1]);
-    levee.crests.push_back({face, static_cast<float>(crest - terrain.datum()),
-                            static_cast<float>(std::abs(face.is_south ? across : down) / length)});
-  });
+bool is_within(const CellFace& face, const Window& grid) {
+  return (face.both_cells() & grid) == face.both_cells();
+}
+
+GridPoint point_on(const Segment& line, double share) {
+  return {std::lerp(line[0].row, line[1].row, share),
+          std::lerp(line[0].column, line[1].column, share)};
+}
+
+// The share of the way along a line at which it comes nearest to a point.
+double share_nearest(const Segment& line, const GridPoint& point) {
+  const double down = line[1].row - line[0].row;
+  const double across = line[1].column - line[0].column;
+  const double along = (point.row - line[0].row) * down + (point.column - line[0].column) * across;
+  return along <= 0 ? 0 : std::min(along / (down * down + across * across), 1.0);
+}
+
+// A stair's faces share the segment's whole length: each has the part between its two corners, and
+// the outermost have what lies beyond those. A segment that has no face gives one crest with none.
+std::vector<Crest> crests_along(const Segment& line, double first_height, double last_height,
+                                double datum, const Window& grid) {
+  const double down = line[1].row - line[0].row;
+  const double across = line[1].column - line[0].column;
+  std::vector<Crest> crests;
+  std::vector<double> cuts{0};
+  const auto add = [&](const CellFace& face, double share) {
+    // One stands for all in a row that are off the grid, which may be millions.
+    if (!crests.empty() && !is_within(face, grid) && !is_within(crests.back().face, grid)) {
+      crests.pop_back();
+      cuts.pop_back();
+    }
+    crests.push_back(
+        {face, static_cast<float>(first_height + share * (last_height - first_height) - datum)});
+    const auto corner = [&](Index row, Index column) {
+      return share_nearest(line, {static_cast<double>(row), static_cast<double>(column)});
+    };
+    cuts.push_back(std::max(corner(face.next_row(), face.next_column()),
+                            corner(face.row + 1, face.column + 1)));
+  };
+  walk_stair(line[0], line[1], add);
+  if (crests.empty() && (down != 0 || across != 0)) {
+    add({}, 0.5);
+    crests[0].is_beside_last = true;
+  }
+  cuts.back() = 1;
+  for (std::size_t at = 0; at < crests.size(); ++at) {
+    crests[at].length =
+        static_cast<float>((cuts[at + 1] - cuts[at]) * std::sqrt(down * down + across * across));
+    crests[at].drawn = {point_on(line, cuts[at]), point_on(line, cuts[at + 1])};
+  }
+  return crests;
+}
+
+void add_crests(const CrestLine& line, const Terrain& terrain, Levee& levee) {
+  const auto point = [&, &map = terrain.placement()](std::size_t at) {
+    return GridPoint{map.row(line.points.y[at]), map.column(line.points.x[at])};
+  };
+  std::vector<Crest> waiting;  // for the line's first face
+  std::optional<CellFace> face;
+  for (std::size_t end = 1; end < line.crests.size(); ++end) {
+    levee.drawn.push_back({point(end - 1), point(end)});
+    for (const Crest& crest : crests_along(levee.drawn.back(), line.crests[end - 1],
+                                           line.crests[end], terrain.datum(), terrain.grid())) {
+      if (!crest.is_beside_last) face = crest.face;
+      waiting.insert(waiting.begin(), crest);
+      if (!face) continue;
+      for (Crest one : std::exchange(waiting, {})) {
+        one.face = *face;
+        if (is_within(*face, terrain.grid())) levee.crests.push_back(one);
+      }
+    }
+  }
+}
+
+// A box that lies beside the crests on its cells' faces is moved onto the nearest.
+Segment box_on_crests(Breach breach, const Segment& box, const Problem& problem) {
+  breach.box = box;
+  const GridPoint middle = point_on(box, 0.5);
+  std::optional<GridPoint> shift;
+  const auto size = [](const GridPoint& way) {
+    return way.row * way.row + way.column * way.column;
+  };
+  for (const Levee& levee : problem.levees) {
+    for (const Crest& crest : levee.crests) {
+      if (const auto [from, to] = gap_in(crest, breach); from < to) return box;
+      if (!breach.takes(crest.face)) continue;
+      const GridPoint nearest = point_on(crest.drawn, share_nearest(crest.drawn, middle));
+      const GridPoint way{nearest.row - middle.row, nearest.column - middle.column};
+      if (!shift || size(way) < size(*shift)) shift = way;
+    }
+  }
+  const auto [down, across] = shift.value_or(GridPoint());
+  return {
+      {{box[0].row + down, box[0].column + across}, {box[1].row + down, box[1].column + across}}};
 }
 
 double seconds_into_run(const Section& section, std::string_view key, const Section& top,
@@ -88,8 +168,8 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
       const double y = line.points.y[point];
       if (!(std::abs(map.column(x)) + std::abs(map.row(y)) < kFarthestPoint))
         refuse(place, "x = {}, y = {} is far from {}", x, y, span_of(terrain));
-      if (point > 0) add_crests(line, point, terrain, levee);
     }
+    add_crests(line, terrain, levee);
   }
   if (levee.crests.empty()) {
     refuse(place, "this runs between no two cells of {} Its lines must be at least a cell long.",
@@ -117,7 +197,7 @@ Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem&
     culvert.manning =
         positive_up_to(section, "manning", 1, "Manning's n, such as 0.013, not its inverse");
   }
-  return {.strands = route.strands(culvert.width), .kind = culvert};
+  return route.pipe(culvert.width, culvert);
 }
 
 Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,
@@ -136,15 +216,16 @@ Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& pr
   const float width = section.has("width")
                           ? positive_up_to(section, "width", 200, "in metres, and at most 200")
                           : 0;
-  return {.strands = route.strands(width), .kind = std::move(pump)};
+  return route.pipe(width, std::move(pump));
 }
 
 Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
-                   std::optional<Instant> start) {
+                   const Problem& problem, std::optional<Instant> start) {
   section.require_at_most_one("start", "level");
   Breach breach{.cells = strip_cells(section, terrain),
                 .duration = section.number("duration"),
                 .bottom = level_at(section, "bottom", terrain)};
+  breach.box = box_on_crests(breach, box_corners(section, terrain), problem);
   if (breach.duration < 0)
     refuse(section.place("duration"), "duration is the seconds that it takes to open, or 0");
   if (section.has("level")) {
@@ -181,7 +262,8 @@ Requirement stands_above_ground(const Levee& levee, const Terrain& terrain, std:
 Requirement lowers_something(const Breach& breach, const Problem& problem, std::string place) {
   const bool lowers_crest = std::ranges::any_of(problem.levees, [&](const Levee& levee) {
     return std::ranges::any_of(levee.crests, [&](const Crest& crest) {
-      return breach.takes(crest.face) && crest.height > breach.bottom;
+      const auto [from, to] = gap_in(crest, breach);
+      return from < to && crest.height > breach.bottom;
     });
   });
   const auto holds = [=, bed = problem.bed](const Window& cells) {

@@ -13,7 +13,7 @@ Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem&
 Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,
                FeedReader& feeds);
 Breach read_breach(const Section& section, const Section& top, const Terrain& terrain,
-                   std::optional<Instant> start);
+                   const Problem& problem, std::optional<Instant> start);
 
 // A structure that would do nothing, as when its height is given from the ground, is refused.
 // `place` is its section's.

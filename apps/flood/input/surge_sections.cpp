@@ -97,7 +97,8 @@ AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
   const Problem& problem = scenario_.problem;
   AirValue value;
   if (file.is_live) {
-    value.series.feed = feeds_.add(live_air(file, quantity, terrain_, problem.start_time));
+    value.series.feed =
+        feeds_.add_grids(live_air(file, quantity, terrain_, problem.start_time), file.raster);
   } else {
     value.grids = open_air_grids(file, quantity, terrain_, fingerprint_);
     require_times(file, *value.grids, problem.start_time, problem.duration);

@@ -83,7 +83,8 @@ std::string for_udunits(Words words) {
   return respelt(fmt::to_string(fmt::join(words, " ")), rules);
 }
 
-Unit parse(const std::string& text) {
+// The lock must outlive the unit.
+Unit parse(const std::string& text, const std::scoped_lock<std::mutex>& /*of_udunits*/) {
   static const ut_system* const system = [] {
     ut_set_error_message_handler(ut_ignore);
     const ut_system* const loaded = ut_read_xml(nullptr);
@@ -93,16 +94,21 @@ Unit parse(const std::string& text) {
   return {ut_parse(system, text.c_str(), UT_UTF8), ut_free};
 }
 
+bool is_unit(const std::string& text) {
+  const std::scoped_lock lock(udunits);
+  return parse(text, lock) != nullptr;
+}
+
 std::optional<double> size_as_spelt(const std::string& text, const Measure& measure) {
   const std::scoped_lock lock(udunits);
   if (text == measure.unit) return 1;
-  const Unit unit = parse(text);
+  const Unit unit = parse(text, lock);
   if (!unit) return std::nullopt;
   // Not by a converter, which would also turn a frequency into a time.
-  const Unit ratio(ut_divide(unit.get(), parse(measure.unit).get()), ut_free);
+  const Unit ratio(ut_divide(unit.get(), parse(measure.unit, lock).get()), ut_free);
   if (!ratio || ut_is_dimensionless(ratio.get()) == 0) return std::nullopt;
   const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
-      ut_get_converter(ratio.get(), parse("1").get()), cv_free);
+      ut_get_converter(ratio.get(), parse("1", lock).get()), cv_free);
   if (!converter || cv_convert_double(converter.get(), 0) != 0) return std::nullopt;
   const double size = cv_convert_double(converter.get(), 1);
   if (size < measure.least * 0.999 || size > measure.most) return std::nullopt;
@@ -132,7 +138,8 @@ struct Leading {
 std::optional<Leading> leading_unit(Words words, const Measure& measure) {
   const std::string first = for_udunits(words.first(1));
   if (words.size() == 1 && first == measure.unit) return Leading{1, 1};
-  if (lower_case(first) != "ac" && !parse(first) && !parse(lower_case(first))) return std::nullopt;
+  if (lower_case(first) != "ac" && !is_unit(first) && !is_unit(lower_case(first)))
+    return std::nullopt;
   for (std::size_t count = std::min(words.size(), kMostWordsInUnit); count > 0; --count) {
     // This is the preposition, and not the inch.
     if (count == 1 && words.size() > 1 && lower_case(words[0]) == "in") break;
@@ -194,9 +201,9 @@ std::optional<double> epoch_of(const std::string& text) {
   const std::scoped_lock lock(udunits);
   // UDUNITS would take an offset right after the date for the time of day.
   static const std::regex no_clock(R"(^( *\d+-\d+-\d+) *([-+]\d))");
-  const Unit unit =
-      parse("s since " + std::regex_replace(text.substr(0, kMostLetters), no_clock, "$1 00:00 $2"));
-  const Unit own = parse("s since 2001-01-01");  // from which UDUNITS counts
+  const Unit unit = parse(
+      "s since " + std::regex_replace(text.substr(0, kMostLetters), no_clock, "$1 00:00 $2"), lock);
+  const Unit own = parse("s since 2001-01-01", lock);  // from which UDUNITS counts
   const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
       unit ? ut_get_converter(unit.get(), own.get()) : nullptr, cv_free);
   if (!converter) return std::nullopt;

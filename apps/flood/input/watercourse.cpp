@@ -42,46 +42,60 @@ std::vector<float> values_of(const Field& field, const Window& window) {
   return values;
 }
 
-Spill::Spill(const Problem& problem, const Finding& source) : problem_(problem) {
+Spill::Spill(const Problem& problem, const Finding& source, Index side)
+    : problem_(problem), side_(side) {
   for (const Pipe& pipe : problem.pipes) {
     const auto* culvert = std::get_if<Culvert>(&pipe.kind);
     if (!culvert) continue;
     for (const auto& [from, to] : pipe.strands) {
-      culverts_.insert({{from.row, from.column}, to});
-      if (!culvert->has_flap) culverts_.insert({{to.row, to.column}, from});
+      culverts_.insert({{from.row & -side, from.column & -side}, to});
+      if (!culvert->has_flap) culverts_.insert({{to.row & -side, to.column & -side}, from});
     }
   }
   reach(source.row, source.column);
 }
 
 Spill::Site& Spill::site(Index row, Index column) {
+  const int shift = std::countr_zero(static_cast<std::uint64_t>(side_));
+  row >>= shift;
+  column >>= shift;
   if (last_tile_.window.contains(row, column)) return *last_tile_.at(row, column);
-  const Index top = row & -kTileSide;
-  const Index left = column & -kTileSide;
-  const Window tile{top, left, top + kTileSide, left + kTileSide};
+  const Index squares = std::max<Index>(kTileSide / side_, 8);
+  const Index top = row & -squares;
+  const Index left = column & -squares;
+  const Window tile{top, left, top + squares, left + squares};
   const auto [entry, is_new] = tiles_.try_emplace({top, left}, tile.size());
   last_tile_ = {entry->second.data(), tile};
-  if (const Window cells = tile & problem_.grid(); is_new && !cells.empty()) {
-    const std::vector<float> bed = values_of(problem_.bed, cells);
-    for_each_cell(cells, [&, at = bed.begin()](Index y, Index x) mutable {
-      last_tile_.at(y, x)->bed = *at++;
-    });
-    for (const Breach& breach : problem_.breaches) {
-      for_each_cell(breach.cells & cells, [&](Index y, Index x) {
-        last_tile_.at(y, x)->bed = worn_down(breach, last_tile_.at(y, x)->bed, breach.duration + 1);
-      });
-    }
-    for_each_way_out(problem_, cells, [&](const Finding& cell, Exit exit) {
-      last_tile_.at(cell.row, cell.column)->exit = exit;
+  const Window cells =
+      Window{top * side_, left * side_, tile.bottom * side_, tile.right * side_} & problem_.grid();
+  if (is_new && !cells.empty()) read_tile(cells);
+  return *last_tile_.at(row, column);
+}
+
+void Spill::read_tile(const Window& cells) {
+  std::vector<float> heights = values_of(problem_.bed, cells);
+  const Plane<float> bed{heights.data(), cells};
+  for (const Breach& breach : problem_.breaches) {
+    for_each_cell(breach.cells & cells, [&](Index y, Index x) {
+      *bed.at(y, x) = worn_down(breach, *bed.at(y, x), breach.duration + 1);
     });
   }
-  return *last_tile_.at(row, column);
+  for_each_cell(cells, [&](Index y, Index x) {
+    if (Site& square = site(y, x); *bed.at(y, x) < square.bed) {
+      square = {.bed = *bed.at(y, x),
+                .down = static_cast<std::uint8_t>(y & (side_ - 1)),
+                .across = static_cast<std::uint8_t>(x & (side_ - 1))};
+    }
+  });
+  for_each_way_out(problem_, cells, [&](const Finding& cell, Exit exit) {
+    site(cell.row, cell.column).exit = exit;
+  });
 }
 
 void Spill::reach(Index row, Index column) {
   Site& there = site(row, column);
   if (!std::exchange(there.is_reached, true) && there.bed < kWall)
-    shore_.push({there.bed, row, column});
+    shore_.push({there.bed, (row & -side_) + there.down, (column & -side_) + there.across});
 }
 
 Finding Spill::next() {
@@ -89,13 +103,14 @@ Finding Spill::next() {
   const Finding cell = shore_.top();
   shore_.pop();
   for (const Edge side : kEdges)
-    reach(cell.row + rows_toward(side), cell.column + columns_toward(side));
-  for (auto [next, end] = culverts_.equal_range({cell.row, cell.column}); next != end; ++next)
+    reach(cell.row + side_ * rows_toward(side), cell.column + side_ * columns_toward(side));
+  for (auto [next, end] = culverts_.equal_range({cell.row & -side_, cell.column & -side_});
+       next != end; ++next)
     reach(next->second.row, next->second.column);
   return cell;
 }
 
-std::vector<Pond> ponds_on_course(Spill& spill) {
+Course course_of(Spill& spill) {
   std::vector<Finding> course;
   double level = Finding::kNothing;  // of the way out
   std::size_t before_exit = 0;
@@ -118,7 +133,7 @@ std::vector<Pond> ponds_on_course(Spill& spill) {
     ponds.back().cells.push_back(course[at]);
   }
   for (Pond& pond : ponds) std::ranges::sort(pond.cells, std::less());
-  return ponds;
+  return {ponds, course.size() == kMostCells};
 }
 
 Finding lowest_way_out(const Problem& problem, const Window& cells) {

@@ -18,7 +18,11 @@ class Spill {
  public:
   enum class Exit : char { kNone, kOutlet, kHeld };
 
-  Spill(const Problem& problem, const Finding& source);
+  // With a `side` above 1, a power of two, it takes squares of so many cells each way for their
+  // lowest. So it gets further, and finds no pond higher than it is.
+  Spill(const Problem& problem, const Finding& source, Index side = 1);
+
+  Index side() const { return side_; }
 
   // Floods one more cell. It does not exist if only walls are left.
   Finding next();
@@ -31,12 +35,16 @@ class Spill {
     float bed = kWall;
     Exit exit = Exit::kNone;
     bool is_reached = false;
+    std::uint8_t down = 0;  // to its lowest cell
+    std::uint8_t across = 0;
   };
 
   Site& site(Index row, Index column);
+  void read_tile(const Window& cells);
   void reach(Index row, Index column);
 
   const Problem& problem_;
+  Index side_;
   std::map<std::pair<Index, Index>, std::vector<Site>> tiles_;
   std::multimap<std::pair<Index, Index>, Pipe::End> culverts_;  // their outlets, by inlet
   Plane<Site> last_tile_;
@@ -49,9 +57,13 @@ struct Pond {
   std::vector<Finding> cells;
 };
 
-// Follows the water to an outlet or a held cell, or over a million cells. Returns the ponds on its
-// way that are deeper than kHarmlessRise, each with its lowest cell first.
-std::vector<Pond> ponds_on_course(Spill& spill);
+struct Course {
+  std::vector<Pond> ponds;  // that are deeper than kHarmlessRise, each with its lowest cell first
+  bool is_cut_short = false;
+};
+
+// Follows the water to an outlet or a held cell, or over a million of the spill's squares.
+Course course_of(Spill& spill);
 
 // The lowest of these cells that is an outlet or a pump's intake, or is held at a level.
 Finding lowest_way_out(const Problem& problem, const Window& cells);

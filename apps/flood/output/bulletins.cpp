@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "input/feed_reader.hpp"
+#include "input/forcing_record.hpp"
 #include "output/job_mark.hpp"
 #include "output/result_files.hpp"
 #include "output/staging.hpp"
@@ -40,7 +40,7 @@ class BulletinFiles final : public Bulletins {
     // A save has checked the scenario, and allows for a statement that was added.
     const bool is_ours = has_begun ? !mark || is_mark_of_job(*mark, job_) : mark == mark_;
     if (!is_ours || !fs::exists(folder_ / kForcingTable)) return {};
-    return read_record(folder_ / kForcingTable);
+    return ForcingRecord(folder_ / kForcingTable).rows();
   }
 
   void show_forcing(std::span<const FeedRow> rows) override {

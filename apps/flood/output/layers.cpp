@@ -25,7 +25,9 @@ std::vector<Layer> layers_of(const Problem& problem) {
     layers.push_back({"time_flooded", "Time spent flooded", "s", &FinalCells::time_flooded});
   if (problem.records.greatest_level)
     layers.push_back(
-        {"greatest_level", "Greatest water level", "m", &FinalCells::greatest_depth, kLevel});
+        {"greatest_level", "Greatest water level", "m",
+         problem.records.peak_height ? &FinalCells::peak_height : &FinalCells::greatest_depth,
+         kLevel});
   return layers;
 }
 
@@ -45,6 +47,12 @@ std::vector<Layer> state_layers_of(const Problem& problem) {
   layers.push_back(
       {"south_velocity", "Velocity at the south face", "m/s", &FinalCells::south_velocity});
   layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCells::bed, kHeight});
+  if (!problem.breaches.empty())
+    layers.push_back({kBreachedLayer, "Height of the ground with its breaches", "m",
+                      &FinalCells::breached_bed, kHeight});
+  if (problem.records.peak_height)
+    layers.push_back(
+        {kPeakHeightLayer, "Greatest level above the ground", "m", &FinalCells::peak_height});
   return layers;
 }
 
@@ -61,7 +69,9 @@ void copy_layer(const FinalCells& cells, const Layer& layer, const Scenario& sce
     const float* from = (cells.*layer.member).at(row, left);
     float* const to = values.at(row, left);
     if (layer.kind == kLevel) {
-      const FinalCells::Values& bed = cells.breached_bed.data ? cells.breached_bed : cells.bed;
+      // A job that an earlier release began has only the depths in its breaches.
+      const bool is_breached = cells.breached_bed.data && layer.member != &FinalCells::peak_height;
+      const FinalCells::Values& bed = is_breached ? cells.breached_bed : cells.bed;
       std::transform(from, from + (right - left), bed.at(row, left), to, std::plus());
       from = to;
     }

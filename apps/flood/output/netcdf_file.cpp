@@ -105,8 +105,20 @@ class Describer {
   void set_crs(GDALMDArray& array, const std::string& wkt) {
     if (!mapping_.empty()) return set(array, "grid_mapping", mapping_);
     const OGRSpatialReference crs(wkt.c_str());
-    array.SetSpatialRef(&crs);
-    if (const auto name = array.GetAttribute("grid_mapping")) mapping_ = name->ReadAsString();
+    {
+      const GdalErrors
+          beyond_cf;  // CF cannot state every projection, and GDAL may count that as a failure
+      array.SetSpatialRef(&crs);
+    }
+    if (const auto name = array.GetAttribute("grid_mapping")) {
+      mapping_ = name->ReadAsString();
+      return;
+    }
+    mapping_ = "crs";
+    const Array mapping =
+        made(group_->CreateMDArray(mapping_, {}, GDALExtendedDataType::Create(GDT_Int32)));
+    for (const char* name : {"crs_wkt", "spatial_ref"}) set(*mapping, name, wkt);
+    set(array, "grid_mapping", mapping_);
   }
 
   Array add_axis(const char* name, const char* kind, const std::vector<double>& values) {

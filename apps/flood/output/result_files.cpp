@@ -169,8 +169,10 @@ class DraftFiles final : public Draft, Contents {
     if (!layers_.empty())
       write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
     if (!state_layers_.empty()) {
-      write_all(folder / kStateStore, describe_results(scenario_, state_layers_, blocks_.side(),
-                                                       describe_state(scenario_, tables)));
+      const StateTexts texts = describe_state(scenario_, tables);
+      write_all(folder / kStateStore, texts.files);
+      write_all(folder / kStateStore,
+                describe_results(scenario_, state_layers_, blocks_.side(), texts.attributes));
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {

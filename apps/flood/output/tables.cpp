@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "output/csv.hpp"
-#include "output/overview.hpp"
 
 namespace flood {
 namespace {
@@ -27,23 +26,13 @@ std::string gauge_table(const Scenario& scenario, std::span<const Report> report
   return table.text();
 }
 
-// A row for each gauge whose water reaches its warning level, at the first report that does.
-std::string warning_table(const Scenario& scenario, std::span<const Report> reports) {
+std::string warning_table(const Scenario& scenario, std::span<const Warning> warnings) {
   TimedTable table(scenario, "gauge,warning_level,greatest_level,peak_time");
-  for (const auto& stated : scenario.warning_levels) {
-    const std::size_t gauge = stated.first;
-    const double warning_level = stated.second;
-    const auto level = [&](const Report& report) {
-      return report.gauges[gauge].level + scenario.datum;
-    };
-    const auto first = std::ranges::find_if(reports, [&](const Report& report) {
-      return report.gauges[gauge].depth >= kLeastShownDepth && level(report) >= warning_level;
-    });
-    if (first == reports.end()) continue;
-    const Report& peak = *std::ranges::max_element(reports, {}, level);
-    table.add(first->time,
-              fmt::format("{},{},{:.6f},{:.12g}", text_cell(scenario.problem.gauges[gauge].name),
-                          warning_level, level(peak), peak.time));
+  for (const auto& [gauge, time, greatest_level, peak_time] : warnings) {
+    table.add(
+        time,
+        fmt::format("{},{},{:.6f},{:.12g}", text_cell(scenario.problem.gauges[gauge].name),
+                    scenario.warning_levels.at(gauge), greatest_level + scenario.datum, peak_time));
   }
   return table.text();
 }
@@ -89,13 +78,10 @@ std::string balance_table(const Scenario& scenario, std::span<const Report> repo
                                soaks ? "infiltration," : "", has_pipes ? ",in_pipes" : ""));
   for (const Report& report : reports) {
     const Balance& volume = report.balance;
-    const double expected = volume.initial + volume.inflow + volume.rain + volume.level -
-                            volume.outflow - volume.infiltration;
     table.add(report.time,
               fmt::format("{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},{}{:.4g}{}", volume.stored,
                           volume.inflow, volume.rain, volume.level, volume.outflow,
-                          soaks ? fmt::format("{:.10g},", volume.infiltration) : "",
-                          volume.stored - expected,
+                          soaks ? fmt::format("{:.10g},", volume.infiltration) : "", volume.error(),
                           has_pipes ? fmt::format(",{:.10g}", volume.in_pipes) : ""));
   }
   return table.text();
@@ -105,10 +91,11 @@ std::string balance_table(const Scenario& scenario, std::span<const Report> repo
 
 // Numbers have all their digits, so that the file can repeat the run.
 std::string forcing_table(const Problem& problem, std::span<const FeedRow> rows) {
-  std::string table = "taken_at,series,time,value,name\n";
+  std::string table = "taken_at,series,time,value,name,source,factor,offset\n";
   for (const auto& [taken_at, feed, time, value] : rows) {
-    table += fmt::format("{},{},{},{},{}\n", taken_at, feed, time, value,
-                         text_cell(problem.feeds[feed].name));
+    const Feed& its = problem.feeds[feed];
+    table += fmt::format("{},{},{},{},{},{},{},{}\n", taken_at, feed, time, value,
+                         text_cell(its.name), its.source, its.factor, its.offset);
   }
   return table;
 }
@@ -121,7 +108,7 @@ StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
     files.emplace_back(kForcingTable, forcing_table(problem, tables.forcing));
   files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
   if (!scenario.warning_levels.empty())
-    files.emplace_back("warnings.csv", warning_table(scenario, tables.reports));
+    files.emplace_back("warnings.csv", warning_table(scenario, tables.warnings));
   files.emplace_back("balance.csv", balance_table(scenario, tables.reports));
   if (!problem.lines.empty())
     files.emplace_back("discharges.csv", discharge_table(scenario, tables.reports));

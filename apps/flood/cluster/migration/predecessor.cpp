@@ -40,6 +40,7 @@ std::unique_ptr<Predecessor> Predecessor::take_over(polder::Job& job,
 Problem Predecessor::inherited(Problem problem) {
   if (!problem.feeds.empty()) problem.time_step.reset();
   problem.arrival_depth = problem.dry_depth;
+  problem.records.peak_height = false;
   return problem;
 }
 

@@ -1,9 +1,19 @@
 #include "agent/inputs/files/held_files.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
 
 namespace polder::inputs {
 namespace {
+
+// The agent raises its limit as far as it may. Most of a low one is needed for copies and links.
+std::size_t most_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<std::size_t>(limit.rlim_max / 8, 1, HeldFiles::kMostDescriptors);
+}
 
 std::string path_of(const Descriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get());
@@ -27,7 +37,7 @@ std::optional<std::uint64_t> HeldFiles::hold(const std::string& name, const std:
   if (!held->second.descriptor) newest.push_back(held);
   const bool hides_stores = role != Role::kCode && !can_stamp_stores(path);
   held->second = {path, std::move(descriptor), *digest, *stamp, rests, hides_stores};
-  if (newest.size() > kMostDescriptors) {
+  if (newest.size() > most_descriptors()) {
     newest.front()->second.descriptor = {};
     newest.pop_front();
   }

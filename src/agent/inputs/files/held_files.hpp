@@ -17,7 +17,8 @@ class HeldFiles {
   // The files of a folder or a mosaic may be thousands, and must not displace the others.
   enum class Role : std::uint8_t { kCode, kNamedInput, kOneOfMany };
 
-  // For each role. Older files lose their descriptor, and only a full check finds them, by name.
+  // For each role, and fewer under a low limit on open files. Older files lose their descriptor,
+  // and only a full check finds them, by name.
   static constexpr std::size_t kMostDescriptors = 512;
 
   explicit HeldFiles(Contents& contents) : contents_(contents) {}

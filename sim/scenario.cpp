@@ -195,6 +195,8 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   add_bad_links(scenario, seed);
   add_hung_disk(scenario, seed);
   add_sickness(scenario, seed);
+  // So that short logs of observed values travel in several parts too.
+  if (mix(seed, 64) % 2 == 0) scenario.settings.observed_part_bytes = 1024;
   return scenario;
 }
 

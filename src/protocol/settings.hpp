@@ -50,6 +50,9 @@ struct Settings {
   // One that the launcher's --dir has run. `start_over` discards it even if no disk has it.
   // Without that flag, a host or the archive is known to have it, so the run waits for its record.
   std::optional<JobId> former_job;
+  // A message takes no more observed values once it has this many bytes of them.
+  std::size_t observed_part_bytes = std::size_t{256} << 10;
+
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit

@@ -27,6 +27,9 @@ class Inspector : public cereal::OutputArchive<Inspector> {
     if (orders.standing.save_at) in_shape(orders.standing.save_at->level);
     for (const SavePoint point : orders.standing.relief_at) in_shape(point.level);
   }
+  void check(const ObservedValues& values) const {
+    values.for_each([&](Rank rank, std::string_view) { check(rank); });
+  }
   void check(const Lookup& lookup) const { in_shape(lookup.level); }
   void check(const Item& item) const {
     if (item.kind == Item::Kind::kFormerImage) in_shape(item.level);

@@ -16,11 +16,16 @@ void CauseCollector::take(const cause::PollPods& poll) {
   for (const Pod child : tree_neighbours(pod_, context_.settings.shape)) {
     if (child < pod_) continue;
     cause::PollPods branch = poll;
-    std::erase_if(branch.from, [&](const auto& one) { return !is_in_branch(one.first, child); });
+    std::erase_if(branch.wants, [&](const auto& one) { return !is_in_branch(one.first, child); });
     send_cause(context_, context_.roster->leader(child), {std::move(branch)});
   }
-  if (!poll.from.contains(pod_)) return;
-  const std::uint64_t from = poll.from.at(pod_);
+  if (!poll.wants.contains(pod_)) return;
+  if (poll.wants.at(pod_) == answered_at_length_)
+    return send_cause(context_, context_.self, {cause::WasSent{pod_, poll.wants.at(pod_)}});
+
+  want_ = poll.wants.at(pod_);
+  const std::uint64_t from = want_.from;
+  const std::size_t share = 1 + context_.settings.observed_part_bytes / occupants_.size();
   const bool is_new = silent_.empty();
   for (const Member& machine : occupants_) {
     // A new root asks for what the last one had.
@@ -29,8 +34,9 @@ void CauseCollector::take(const cause::PollPods& poll) {
     PodCauses& known = answers_.at(machine.id).causes;
     known.drop_before(from);
     if (is_new) silent_.insert(machine.id);
+    const std::size_t room = share - std::min(share, known.bytes());
     if (silent_.contains(machine.id))
-      send_cause(context_, machine, {cause::PollSeats{view_, known.until}});
+      send_cause(context_, machine, {cause::PollSeats{view_, known.until, room}});
   }
 }
 
@@ -38,23 +44,27 @@ void CauseCollector::take(const Contact& from, const cause::OfSeats& answer) {
   if (answer.view != view_ || !answers_.contains(from.id)) return;
   answers_.at(from.id).extend(answer.fresh);
   if (silent_.erase(from.id) == 0 || !silent_.empty()) return;
-  cause::Fresh all{answers_.begin()->second.reached, {0, ~std::uint64_t{0}}};
+  cause::Fresh all{answers_.begin()->second.reached, {0, ~std::uint64_t{0}}, true};
   for (const auto& [id, fresh] : answers_) {
     if (fresh.reached.ordinal() < all.reached.ordinal()) all.reached = fresh.reached;
     all.causes.from = std::max(all.causes.from, fresh.causes.from);
     all.causes.until = std::min(all.causes.until, fresh.causes.until);
   }
   for (const auto& [id, fresh] : answers_) {
-    for (auto& [ordinal, at] : fresh.causes.part(all.causes.from, all.causes.until).observed) {
-      for (auto& [rank, value] : at.values) all.causes.add(rank, at.position, std::move(value));
+    if (fresh.causes.until == all.causes.until) all.has_more &= fresh.has_more;
+    for (const auto& [ordinal, at] :
+         fresh.causes.part(all.causes.from, all.causes.until).observed) {
+      all.causes.observed[ordinal].position = at.position;
+      all.causes.observed[ordinal].values.append(at.values);
     }
   }
+  if (all.causes.bytes() > context_.settings.observed_part_bytes / 4) answered_at_length_ = want_;
   send_cause(context_, context_.self, {cause::OfPod{pod_, std::move(all)}});
 }
 
-void CauseCollector::pass_up(cause::OfPod answer) {
+void CauseCollector::pass_up(CauseMessage answer) {
   const Pod parent = tree_neighbours(pod_, context_.settings.shape).front();
-  send_cause(context_, context_.roster->leader(parent), {std::move(answer)});
+  send_cause(context_, context_.roster->leader(parent), std::move(answer));
 }
 
 }  // namespace polder

@@ -12,7 +12,7 @@ class CauseCollector {
 
   void take(const cause::PollPods& poll);
   void take(const Contact& from, const cause::OfSeats& answer);
-  void pass_up(cause::OfPod answer);
+  void pass_up(CauseMessage answer);
 
  private:
   Context& context_;
@@ -21,6 +21,8 @@ class CauseCollector {
   std::vector<Member> occupants_;              // a pod may have more machines than seats
   std::map<MachineId, cause::Fresh> answers_;  // so that no value travels twice
   std::set<MachineId> silent_;                 // in this poll
+  cause::PollPods::Want want_;                 // of the last poll
+  std::optional<cause::PollPods::Want> answered_at_length_;
 };
 
 }  // namespace polder

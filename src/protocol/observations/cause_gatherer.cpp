@@ -59,21 +59,34 @@ void CauseGatherer::ask_for_last_runs_log() {
   for (const Member& holder : context_.plan->causes.value().holders) {
     if (!includes(sources, holder.id)) sources.push_back(holder);
   }
-  for (const Member& source : sources) send_cause(context_, source, {cause::WantLog{}});
+  for (const Member& source : sources)
+    send_cause(context_, source, {cause::WantLog{arriving_.extent()}});
 }
 
-void CauseGatherer::take(const cause::Log& earlier) {
+void CauseGatherer::take(const Contact& from, const cause::Log& earlier) {
+  if (log_ ? earlier.part.values.run != log_->run : last_runs_.has_value()) return;
+  if (log_) arriving_.skip(*log_);
+  const CauseExtent before = arriving_.extent();
+  std::optional<CauseLog> whole = arriving_.add(earlier.part);
+  if (!whole) {
+    if (arriving_.extent() == before) return;  // another source was quicker
+    loading_.note_answer();
+    if (loading_.is_due(context_.now))
+      send_cause(context_, from, {cause::WantLog{arriving_.extent()}});
+    return;
+  }
+  arriving_ = {};
   if (!log_) {
-    if (!last_runs_) last_runs_ = earlier.log;
-  } else if (earlier.log.run == log_->run) {
-    log_->extend(earlier.log);
+    last_runs_ = std::move(whole);
+  } else {
+    log_->extend(*whole);
     for (auto& [pod, fresh] : fresh_) fresh.causes.drop_before(log_->pods[pod].until);
   }
   think();
 }
 
 void CauseGatherer::take(const Contact& from, const cause::WantPart& want) {
-  if (log_) send_cause(context_, from, {cause::Part{log_->pods[want.pod]}});
+  if (log_) send_part(context_, from, log_->pods[want.pod], want.from);
 }
 
 void CauseGatherer::take(const Contact& from, const cause::Await& await) {
@@ -93,7 +106,9 @@ void CauseGatherer::poll() {
   const Duration gap = std::max<Duration>(waiters_.empty() ? kGapForLines : kGapForWorkers,
                                           kGapForEachMachine * context_.settings.machines);
   if (!polling_.is_waiting()) {
-    if (context_.now < polled_ + gap) return;
+    const bool has_more =
+        std::ranges::any_of(fresh_, [](const auto& one) { return one.second.has_more; });
+    if (context_.now < polled_ + gap && !has_more) return;
     for (const Pod pod : context_.seating.pods()) silent_.insert(pod);
   }
   if (!polling_.is_due(context_.now)) return;
@@ -101,7 +116,7 @@ void CauseGatherer::poll() {
   take_closed_part();  // one pod's output need not wait for a silent one
   polled_ = context_.now;
   cause::PollPods poll;
-  for (const auto& [pod, fresh] : fresh_) poll.from[pod] = fresh.causes.until;
+  for (const Pod pod : context_.seating.pods()) poll.wants[pod] = want_of(pod);
   send_cause(context_, context_.self, {std::move(poll)});
 }
 
@@ -111,7 +126,12 @@ void CauseGatherer::take(const cause::OfPod& answer) {
   if (silent_.erase(answer.pod) == 0 || !silent_.empty()) return;
   polling_.note_answer();
   take_closed_part();
+  poll();
   ship();
+}
+
+void CauseGatherer::take(const cause::WasSent& word) {
+  if (log_ && word.want == want_of(word.pod)) ++attempts_[word.pod];
 }
 
 // What a pod knows at a position came from the other pods of its groups, before they sent the
@@ -161,32 +181,35 @@ void CauseGatherer::ship() {
   note_synced();
 }
 
-// One shipment is on its way at a time, and the next takes all that has come since.
+// One shipment is on its way at a time, part by part, and the next takes all that has come since.
 void CauseGatherer::ship(const Member& to, Holder& holder, const CauseExtent& extent) {
   if (holder.synced && holder.synced->includes(extent)) return;
-  const CauseLog& log = log_.value();
-  const bool is_syncing = holder.shipped && !holder.receipt.is_waiting() &&
-                          !(holder.synced && holder.synced->includes(*holder.shipped));
-  if (is_syncing) {  // the word that it is done may be lost
-    if (holder.asking.allows(context_.now, kHeartbeat))
-      send_cause(context_, to, {cause::Shipment{holder.serial, false, {log.job, log.run}}});
-    return;
+  if (!holder.receipt.is_waiting()) {
+    const bool has_arrived = holder.shipped && holder.arrived.has_values_of(*holder.shipped);
+    if (has_arrived && !(holder.synced && holder.synced->includes(*holder.shipped))) {
+      if (holder.asking.allows(context_.now, kHeartbeat))  // the word that it is synced may be lost
+        send_cause(context_, to, {cause::Shipment{holder.serial}});
+      return;
+    }
+    if (has_arrived || !holder.shipped) holder.shipped = extent;
+    holder.serial = ++serial_;
   }
-  if (!holder.receipt.is_waiting()) holder.serial = ++serial_;
   if (!holder.receipt.is_due(context_.now)) return;
   halt_if_overdue(holder.receipt, to.name);
-  if (holder.receipt.waited(context_.now) == Duration()) holder.shipped = extent;
   holder.asking.hold_until(context_.now + kHeartbeat);
-  send_cause(context_, to,
-             {cause::Shipment{holder.serial, !holder.synced,
-                              holder.synced ? log.beyond(*holder.synced) : log}});
+  CauseLogPart part = next_part(log_.value(), holder.arrived, holder.shipped.value(),
+                                context_.settings.observed_part_bytes);
+  send_cause(context_, to, {cause::Shipment{holder.serial, !holder.synced, std::move(part)}});
 }
 
 void CauseGatherer::take(const Contact& from, cause::Receipt receipt) {
   const auto found = holders_.find(from.id);
   if (found == holders_.end()) return;
   Holder& holder = found->second;
-  if (receipt.serial == holder.serial) holder.receipt.note_answer();
+  if (receipt.serial == holder.serial) {
+    holder.receipt.note_answer();
+    holder.arrived = std::move(receipt.arrived);
+  }
   if (receipt.synced && (!holder.synced || receipt.synced->includes(*holder.synced)))
     holder.synced = std::move(receipt.synced);
   think();

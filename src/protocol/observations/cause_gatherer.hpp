@@ -15,10 +15,11 @@ class CauseGatherer {
   bool allows_lines(Round round);
 
   void take(const cause::OfPod& answer);
+  void take(const cause::WasSent& word);
   void take(const Contact& from, cause::Receipt receipt);
   void take(const Contact& from, const cause::Await& await);
   void take(const Contact& from, const cause::WantPart& want);
-  void take(const cause::Log& earlier);
+  void take(const Contact& from, const cause::Log& earlier);
 
   void think();
   bool keeps_a_worker_waiting() const { return !waiters_.empty(); }
@@ -27,7 +28,8 @@ class CauseGatherer {
   struct Holder {
     std::optional<CauseExtent> synced;
     std::optional<CauseExtent> shipped;  // last
-    std::uint64_t serial = 0;            // of that shipment
+    CauseExtent arrived;                 // of that
+    std::uint64_t serial = 0;            // of its last part
     Reminder receipt;
     Throttle asking;
   };
@@ -42,6 +44,7 @@ class CauseGatherer {
   void begin();
   void ask_for_last_runs_log();
   bool is_short(const CauseExtent& extent) const;
+  cause::PollPods::Want want_of(Pod pod) { return {fresh_[pod].causes.until, attempts_[pod]}; }
   void poll();
   void take_closed_part();
   void ship();
@@ -52,10 +55,12 @@ class CauseGatherer {
   Context& context_;
   std::optional<CauseLog> log_;
   std::optional<CauseLog> last_runs_;  // until `log_` begins with it
+  ArrivingLog arriving_;
   Reminder loading_;
   Superstep trimmed_{};
   std::map<Pod, cause::Fresh> fresh_;  // beyond the log
   std::set<Pod> silent_;               // in this poll
+  std::map<Pod, std::uint32_t> attempts_;
   Reminder polling_;
   Time polled_ = Time::min();
   std::map<MachineId, Holder> holders_;

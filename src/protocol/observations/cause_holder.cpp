@@ -14,9 +14,9 @@ CauseHolder::CauseHolder(Context& context, Volunteer& self) : context_(context) 
 
 bool CauseHolder::takes(const Contact& from, CauseMessage& message) {
   if (auto* shipment = std::get_if<cause::Shipment>(&message.body)) {
-    if (context_.plan) keep(from, std::move(*shipment));
-  } else if (std::holds_alternative<cause::WantLog>(message.body)) {
-    if (context_.plan) hand_out(from);
+    if (context_.plan) keep(from, *shipment);
+  } else if (const auto* want = std::get_if<cause::WantLog>(&message.body)) {
+    if (context_.plan) hand_out(from, want->after);
   } else {
     return false;
   }
@@ -25,15 +25,28 @@ bool CauseHolder::takes(const Contact& from, CauseMessage& message) {
 
 bool CauseHolder::is_root() const { return context_.roster->leader(Pod{0}).id == context_.self.id; }
 
-void CauseHolder::keep(const Contact& from, cause::Shipment shipment) {
+void CauseHolder::keep(const Contact& from, const cause::Shipment& shipment) {
   if (!log_ && !shipment.is_whole) return;
+  if (std::optional<CauseLog> news = arriving_.add(shipment.part)) {
+    store(std::move(*news));
+    if (shipment.is_whole && !shipment.part.whole.includes(log_.value().extent()))
+      hand_out(from, shipment.part.whole);
+  }
+  root_ = from;
+  receipt_.serial = shipment.serial;
+  receipt_.arrived = arriving_.extent();
+  send_cause(context_, from, {receipt_});
+}
+
+void CauseHolder::store(CauseLog news) {
   // The record hears of a name at once, and of its last text before the log forgets that.
-  context_.entries.merge(trace_entries_of(shipment.part));
-  const CauseExtent shipped = shipment.part.extent();
-  const bool is_new = !log_ || !log_->extent().includes(shipped);
+  NamedEntries traces = trace_entries_of(news);
+  take_newer(traces_, traces);
+  context_.entries.merge(traces);
+  const bool is_new = !log_ || !log_->extent().includes(news.extent());
   const bool is_first = !log_ || (is_root() && !is_archived_);
-  CauseLog news = log_ ? shipment.part.beyond(log_->extent()) : CauseLog();
-  log_ ? log_->extend(news) : void(log_ = std::move(shipment.part));
+  log_ ? log_->extend(news) : void(log_ = news);
+  arriving_.skip(*log_);
   if (is_first) {
     // Nothing counts until the archive has it too.
     receipt_.synced.reset();
@@ -42,21 +55,20 @@ void CauseHolder::keep(const Contact& from, cause::Shipment shipment) {
   } else if (is_new) {
     write(Mode::kAppend, std::move(news));
   }
-  if (shipment.is_whole && !shipped.includes(log_->extent()))
-    send_cause(context_, from, {cause::Log{*log_}});
-  root_ = from;
-  receipt_.serial = shipment.serial;
-  send_cause(context_, from, {receipt_});
 }
 
 // This run's log begins with the one that the plan names, so either will do.
-void CauseHolder::hand_out(const Contact& to) {
-  if (log_) return send_cause(context_, to, {cause::Log{*log_}});
+void CauseHolder::hand_out(const Contact& to, const CauseExtent& after) {
+  const auto send = [&](const CauseLog& log) {
+    send_cause(
+        context_, to,
+        {cause::Log{next_part(log, after, log.extent(), context_.settings.observed_part_bytes)}});
+  };
+  if (log_) return send(*log_);
   const Plan& plan = *context_.plan;
   if (!plan.causes || !includes(plan.causes->holders, context_.self.id)) return;
   for (const CauseLog& log : found_) {
-    if (log.job == plan.job && log.run == plan.causes->run)
-      send_cause(context_, to, {cause::Log{log}});
+    if (log.job == plan.job && log.run == plan.causes->run) send(log);
   }
 }
 
@@ -70,6 +82,7 @@ void CauseHolder::write(Mode mode, CauseLog log) {
 void CauseHolder::erase() {
   found_.clear();
   log_.reset();
+  arriving_ = {};
   write(Mode::kErase, {context_.plan->job, context_.plan->run});
 }
 
@@ -82,7 +95,7 @@ void CauseHolder::note_written() {
 void CauseHolder::think() {
   const Superstep job_save = context_.decisions.recorded;
   if (!context_.plan || std::exchange(trimmed_, job_save) == job_save) return;
-  if (log_) take_newer(context_.entries, trace_entries_of(*log_));
+  if (log_) take_newer(context_.entries, traces_);
   if (log_ && log_->trim(job_save)) write(Mode::kReplace, *log_);
   if (!replays_last_run(context_)) found_.clear();
 }

@@ -20,8 +20,9 @@ class CauseHolder {
   void note_finish();
 
  private:
-  void keep(const Contact& from, cause::Shipment shipment);
-  void hand_out(const Contact& to);
+  void keep(const Contact& from, const cause::Shipment& shipment);
+  void store(CauseLog news);
+  void hand_out(const Contact& to, const CauseExtent& after);
   void write(effect::WriteCauses::Mode mode, CauseLog log);
   void erase();
   bool is_root() const;
@@ -30,6 +31,8 @@ class CauseHolder {
   std::vector<CauseLog> found_;
   bool has_files_ = false;
   std::optional<CauseLog> log_;  // of this run
+  ArrivingLog arriving_;         // beyond that
+  NamedEntries traces_;          // of all that the log has had
   bool is_archived_ = false;
   Superstep trimmed_{};
   std::deque<std::optional<CauseExtent>> writing_;

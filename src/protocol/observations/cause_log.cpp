@@ -12,16 +12,32 @@
 
 namespace polder {
 
-void PodCauses::add(Rank rank, const Position& position, std::string value) {
+void PodCauses::add(Rank rank, const Position& position, std::string_view value) {
   ObservedAt& at = observed[position.ordinal()];
   at.position = position;
-  at.values.emplace_back(rank, std::move(value));
+  at.values.add(rank, value);
 }
 
-PodCauses PodCauses::part(std::uint64_t begin, std::uint64_t end) const {
+std::size_t PodCauses::bytes() const {
+  std::size_t sum = 0;
+  for (const auto& [ordinal, at] : observed) sum += kPositionBytes + at.values.bytes();
+  return sum;
+}
+
+PodCauses PodCauses::part(std::uint64_t begin, std::uint64_t end, std::size_t room_bytes) const {
   begin = std::min(std::max(begin, from), until);
   end = std::max(begin, std::min(end, until));
-  return {begin, end, {observed.lower_bound(begin), observed.lower_bound(end)}};
+  PodCauses part{begin, end};
+  std::size_t used = 0;
+  for (auto at = observed.lower_bound(begin); at != observed.end() && at->first < end; ++at) {
+    if (used >= room_bytes) {
+      part.until = at->first;
+      break;
+    }
+    part.observed.insert(part.observed.end(), *at);
+    used += kPositionBytes + at->second.values.bytes();
+  }
+  return part;
 }
 
 void PodCauses::extend(const PodCauses& more) {
@@ -36,10 +52,9 @@ void PodCauses::drop_before(std::uint64_t ordinal) {
   observed.erase(observed.begin(), observed.lower_bound(from));
 }
 
-bool CauseExtent::includes(const CauseExtent& other) const {
-  return round >= other.round && std::ranges::all_of(other.until, [&](const auto& pod) {
-           return of(pod.first) >= pod.second;
-         });
+bool CauseExtent::has_values_of(const CauseExtent& other) const {
+  return std::ranges::all_of(other.until,
+                             [&](const auto& pod) { return of(pod.first) >= pod.second; });
 }
 
 NamedEntry CauseExtent::mark() const {
@@ -54,9 +69,13 @@ CauseExtent CauseLog::extent() const {
   return extent;
 }
 
-CauseLog CauseLog::beyond(const CauseExtent& known) const {
-  CauseLog rest{job, run, round, {}, author};
-  for (const auto& [pod, causes] : pods) rest.pods[pod] = causes.part(known.of(pod), causes.until);
+CauseLog CauseLog::between(const CauseExtent& known, const CauseExtent& end,
+                           std::size_t room_bytes) const {
+  CauseLog rest{job, run, end.round, {}, end.author};
+  for (const auto& [pod, causes] : pods) {
+    rest.pods[pod] = causes.part(known.of(pod), end.of(pod), room_bytes);
+    room_bytes -= std::min(room_bytes, rest.pods[pod].bytes());
+  }
   return rest;
 }
 

@@ -13,16 +13,20 @@
 #include "model/position.hpp"
 #include "protocol/identity.hpp"
 #include "protocol/messages/entries.hpp"
+#include "protocol/observations/observed_values.hpp"
 
 namespace polder {
 
 // The entry with the mark of the longest log that a line or a Zarr write may rest on.
 inline constexpr const char* kShownCausesEntry = "output.causes";
 
+inline constexpr std::size_t kPositionBytes = 64;  // in a message, roughly
+inline constexpr std::size_t kEndlessRoom = ~std::size_t{0};
+
 // What a pod's workers observed at one position. Each rank's values are in order.
 struct ObservedAt {
   Position position;
-  std::vector<std::pair<Rank, std::string>> values;
+  ObservedValues values;
 
   bool operator==(const ObservedAt&) const = default;
   POLDER_FIELDS(position, values)
@@ -34,8 +38,11 @@ struct PodCauses {
   std::uint64_t until = 0;
   std::map<std::uint64_t, ObservedAt> observed;  // by ordinal
 
-  void add(Rank rank, const Position& position, std::string value);
-  PodCauses part(std::uint64_t begin, std::uint64_t end) const;
+  void add(Rank rank, const Position& position, std::string_view value);
+  std::size_t bytes() const;
+  // It ends sooner, between two positions, once it has filled the room.
+  PodCauses part(std::uint64_t begin, std::uint64_t end,
+                 std::size_t room_bytes = kEndlessRoom) const;
   void extend(const PodCauses& more);  // unless that would leave a gap
   void drop_before(std::uint64_t ordinal);
 
@@ -52,7 +59,10 @@ struct CauseExtent {
   // It grows with each addition to a log, through all runs of one history.
   NamedEntry mark() const;
   std::uint64_t of(Pod pod) const { return until.contains(pod) ? until.at(pod) : 0; }
-  bool includes(const CauseExtent& other) const;
+  bool has_values_of(const CauseExtent& other) const;
+  bool includes(const CauseExtent& other) const {
+    return round >= other.round && has_values_of(other);
+  }
 
   bool operator==(const CauseExtent&) const = default;
   POLDER_FIELDS(round, until, author)
@@ -66,7 +76,9 @@ struct CauseLog {
   std::uint64_t author = 0;  // as in CauseExtent
 
   CauseExtent extent() const;
-  CauseLog beyond(const CauseExtent& known) const;
+  CauseLog between(const CauseExtent& known, const CauseExtent& end,
+                   std::size_t room_bytes = kEndlessRoom) const;
+  CauseLog beyond(const CauseExtent& known) const { return between(known, extent()); }
   void extend(const CauseLog& more);
 
   // Drops what was observed before that job save. False if there was nothing.

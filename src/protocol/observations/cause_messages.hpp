@@ -7,35 +7,46 @@
 #include <optional>
 #include <variant>
 
-#include "protocol/observations/cause_log.hpp"
+#include "protocol/observations/arriving_log.hpp"
 
 namespace polder {
 namespace cause {
 
 // From the root, down the tree: each pod is to tell what it has observed from that ordinal on.
 struct PollPods {
-  std::map<Pod, std::uint64_t> from;
-  POLDER_FIELDS(from)
+  struct Want {
+    std::uint64_t from = 0;
+    std::uint32_t attempt = 0;  // a large answer is sent once for each
+
+    bool operator==(const Want&) const = default;
+    POLDER_FIELDS(from, attempt)
+  };
+
+  std::map<Pod, Want> wants;
+  POLDER_FIELDS(wants)
 };
 
 // The same from a leader to the machines of its view.
 struct PollSeats {
   ViewNumber view{};
   std::uint64_t from = 0;
-  POLDER_FIELDS(view, from)
+  std::uint64_t room_bytes = 0;
+  POLDER_FIELDS(view, from, room_bytes)
 };
 
-// All that some workers observed before `reached`, where the slowest of them is.
+// All that some workers observed before `reached`, where the slowest of them is or was.
 struct Fresh {
   Position reached;
   PodCauses causes;
+  bool has_more = false;  // for which there was no room
 
   void extend(const Fresh& more) {
     causes.extend(more.causes);
+    if (more.causes.until == causes.until) has_more = more.has_more;
     if (more.reached.ordinal() > reached.ordinal() && more.reached.ordinal() <= causes.until)
       reached = more.reached;
   }
-  POLDER_FIELDS(reached, causes)
+  POLDER_FIELDS(reached, causes, has_more)
 };
 
 struct OfSeats {
@@ -50,18 +61,27 @@ struct OfPod {
   POLDER_FIELDS(pod, fresh)
 };
 
-// From the root to a holder: its whole log, or what is beyond the holder's last receipt.
+// In place of an OfPod that is asked for again, and behind it in the bulk lane. So if this comes
+// and that has not, it was lost.
+struct WasSent {
+  Pod pod{};
+  PollPods::Want want;
+  POLDER_FIELDS(pod, want)
+};
+
+// From the root to a holder. With no part, it only asks for a receipt.
 struct Shipment {
   std::uint64_t serial = 0;
-  bool is_whole = false;
-  CauseLog part;
+  bool is_whole = false;  // the root knows of no log that the holder has synced
+  CauseLogPart part;
   POLDER_FIELDS(serial, is_whole, part)
 };
 
 struct Receipt {
   std::uint64_t serial = 0;  // of the last shipment that has arrived
+  CauseExtent arrived;
   std::optional<CauseExtent> synced;
-  POLDER_FIELDS(serial, synced)
+  POLDER_FIELDS(serial, arrived, synced)
 };
 
 // To the root, for a worker that is about to show something: the log must go so far in its pod.
@@ -79,23 +99,26 @@ struct Synced {
 // In a resume: from a member to its leader, and from a leader to the root.
 struct WantPart {
   Pod pod{};
-  POLDER_FIELDS(pod)
+  std::uint64_t from = 0;
+  POLDER_FIELDS(pod, from)
 };
 
 struct Part {
   PodCauses causes;
-  POLDER_FIELDS(causes)
+  std::uint64_t end = 0;  // the `until` of the last part
+  POLDER_FIELDS(causes, end)
 };
 
 // In a resume, from the root to a machine that has the log.
 struct WantLog {
-  POLDER_NO_FIELDS
+  CauseExtent after;
+  POLDER_FIELDS(after)
 };
 
 // The answer. A holder also sends it to a new root whose log is behind its own.
 struct Log {
-  CauseLog log;
-  POLDER_FIELDS(log)
+  CauseLogPart part;
+  POLDER_FIELDS(part)
 };
 
 }  // namespace cause
@@ -103,7 +126,7 @@ struct Log {
 struct CauseMessage {
   std::variant<cause::PollPods, cause::PollSeats, cause::OfSeats, cause::OfPod, cause::Shipment,
                cause::Receipt, cause::Await, cause::Synced, cause::WantPart, cause::Part,
-               cause::WantLog, cause::Log>
+               cause::WantLog, cause::Log, cause::WasSent>
       body;
   POLDER_FIELDS(body)
 };

@@ -3,34 +3,31 @@
 namespace polder {
 namespace {
 
-constexpr std::size_t kOverheadBytes = 16;  // of a value, roughly
-
-std::size_t bytes_of(const PodCauses& causes) {
-  std::size_t bytes = 0;
-  for (const auto& [ordinal, at] : causes.observed) {
-    for (const auto& [rank, value] : at.values) bytes += kOverheadBytes + value.size();
-  }
-  return bytes;
-}
-
 std::size_t bytes_of(const CauseLog& log) {
   std::size_t bytes = 0;
-  for (const auto& [pod, causes] : log.pods) bytes += bytes_of(causes);
+  for (const auto& [pod, causes] : log.pods) bytes += causes.bytes();
   return bytes;
 }
 
 }  // namespace
 
 void send_cause(Context& context, const Contact& to, CauseMessage message) {
-  const std::size_t bytes =
-      std::visit(Overloaded{[](const cause::OfSeats& of) { return bytes_of(of.fresh.causes); },
-                            [](const cause::OfPod& of) { return bytes_of(of.fresh.causes); },
-                            [](const cause::Shipment& shipment) { return bytes_of(shipment.part); },
-                            [](const cause::Part& part) { return bytes_of(part.causes); },
-                            [](const cause::Log& whole) { return bytes_of(whole.log); },
-                            [](const auto&) { return std::size_t{0}; }},
-                 message.body);
-  context.post.send(to, std::move(message), lane_for(bytes));
+  const std::size_t bytes = std::visit(
+      Overloaded{[](const cause::OfSeats& of) { return of.fresh.causes.bytes(); },
+                 [](const cause::OfPod& of) { return of.fresh.causes.bytes(); },
+                 [](const cause::Shipment& shipment) { return bytes_of(shipment.part.values); },
+                 [](const cause::Part& part) { return part.causes.bytes(); },
+                 [](const cause::Log& log) { return bytes_of(log.part.values); },
+                 [](const auto&) { return std::size_t{0}; }},
+      message.body);
+  const bool follows_one = std::holds_alternative<cause::WasSent>(message.body);
+  context.post.send(to, std::move(message), follows_one ? Lane::kBulk : lane_for(bytes));
+}
+
+void send_part(Context& context, const Contact& to, const PodCauses& causes, std::uint64_t from) {
+  PodCauses part = causes.part(from, causes.until, context.settings.observed_part_bytes);
+  part.from = std::min(part.from, from);  // no start needs what the log begins after
+  send_cause(context, to, {cause::Part{std::move(part), causes.until}});
 }
 
 bool shows_at_once(Context& context) {

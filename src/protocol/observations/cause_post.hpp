@@ -7,6 +7,7 @@ namespace polder {
 
 // Values may be large, so all that carries them goes in the lane that its size calls for.
 void send_cause(Context& context, const Contact& to, CauseMessage message);
+void send_part(Context& context, const Contact& to, const PodCauses& causes, std::uint64_t from);
 
 // Whether workers may still start from before some value that the last run has left.
 inline bool replays_last_run(const Context& context) {

@@ -22,42 +22,56 @@ void Causes::receive(const Contact& from, CauseMessage message) {
   const auto to_leader = [&](const auto&... word) {
     if (collector_) collector_->take(word...);
   };
+  const auto upward = [&](auto& word) {
+    if (pod_ == Pod{0}) return to_root(word);
+    if (collector_) collector_->pass_up({std::move(word)});
+  };
   std::visit(Overloaded{[&](cause::PollPods& poll) { to_leader(poll); },
                         [&](cause::PollSeats& poll) { answer(from, poll); },
                         [&](cause::OfSeats& fresh) { to_leader(from, fresh); },
-                        [&](cause::OfPod& fresh) {
-                          if (pod_ == Pod{0}) return to_root(fresh);
-                          if (collector_) collector_->pass_up(std::move(fresh));
-                        },
+                        [&](cause::OfPod& fresh) { upward(fresh); },
+                        [&](cause::WasSent& word) { upward(word); },
                         [&](cause::Receipt& receipt) { to_root(from, std::move(receipt)); },
                         [&](cause::Await& await) { to_root(from, await); },
                         [&](cause::Synced& synced) { release(synced.until); },
                         [&](cause::WantPart& want) { answer(from, want); },
-                        [&](cause::Part& part) {
-                          if (!lacks_last_runs()) return;
-                          last_runs_ = std::move(part.causes);
-                          context_.stirred = true;
-                        },
-                        [&](cause::Log& log) { to_root(log); }, [](auto&) {}},
+                        [&](cause::Part& part) { take(part); },
+                        [&](cause::Log& log) { to_root(from, log); }, [](auto&) {}},
              message.body);
 }
 
 void Causes::think() {
   if (gatherer_) gatherer_->think();
   if (!replays_last_run(context_)) last_runs_.reset();
-  if (lacks_last_runs() && loading_.is_due(context_.now)) {
-    send_cause(context_, context_.roster->leader(collector_ ? Pod{0} : pod_),
-               {cause::WantPart{pod_}});
-  }
+  ask_for_last_runs();
   if (waiting_.empty() || !asking_.allows(context_.now, kPatience)) return;
   std::uint64_t until = ~std::uint64_t{0};
   for (const auto& [rank, next] : waiting_) until = std::min(until, next.ordinal());
   send_cause(context_, context_.roster->leader(Pod{0}), {cause::Await{pod_, until}});
 }
 
+void Causes::ask_for_last_runs() {
+  if (!lacks_last_runs() || !loading_.is_due(context_.now)) return;
+  send_cause(context_, context_.roster->leader(collector_ ? Pod{0} : pod_),
+             {cause::WantPart{pod_, arriving_.until}});
+}
+
+void Causes::take(const cause::Part& part) {
+  if (!lacks_last_runs()) return;
+  const std::uint64_t before = arriving_.until;
+  arriving_.extend(part.causes);
+  if (arriving_.until >= part.end) {
+    last_runs_ = std::exchange(arriving_, {}).part(0, part.end);
+    context_.stirred = true;
+  } else if (arriving_.until > before) {
+    loading_.note_answer();
+    ask_for_last_runs();
+  }
+}
+
 void Causes::answer(const Contact& from, const cause::WantPart& want) {
   if (gatherer_) return gatherer_->take(from, want);
-  if (last_runs_ && want.pod == pod_) send_cause(context_, from, {cause::Part{*last_runs_}});
+  if (last_runs_ && want.pod == pod_) send_part(context_, from, *last_runs_, want.from);
 }
 
 // A worker that replays a value does not tell its agent, so no seat's log has the last run's.
@@ -67,11 +81,12 @@ std::optional<ObservedByRank> Causes::recall(Seat seat, const Save& start) {
   if (!last_runs_) return own;
   const std::uint64_t until = last_runs_->until;
   ObservedByRank all;
-  for (const auto& [ordinal, at] : last_runs_->part(start.position.ordinal(), until).observed) {
-    for (const auto& [rank, value] : at.values) {
-      if (context_.seating.seat_of(rank) != seat) continue;
+  for (const auto& entry : last_runs_->part(start.position.ordinal(), until).observed) {
+    const ObservedAt& at = entry.second;
+    at.values.for_each([&](Rank rank, std::string_view value) {
+      if (context_.seating.seat_of(rank) != seat) return;
       all[rank].push_back({at.position, to_blob(bytes_in(value), context_.allocator)});
-    }
+    });
   }
   for (auto& [rank, values] : *own) {
     for (from_worker::Observed& observed : values) {
@@ -95,6 +110,33 @@ std::optional<Position> Causes::slowest() const {
   return slowest == nullptr ? std::nullopt : std::optional(*slowest);
 }
 
+const Position* Causes::first_position_from(std::uint64_t ordinal) const {
+  if (last_runs_) {
+    const auto found = last_runs_->observed.lower_bound(ordinal);
+    if (found != last_runs_->observed.end()) return &found->second.position;
+    ordinal = std::max(ordinal, last_runs_->until);
+  }
+  const Position* first = nullptr;
+  for (const auto& [seat, workers] : workers_) {
+    const HeldLog* log = observations_.log_of(seat);
+    const Position* at = log != nullptr ? log->first_position_from(ordinal) : nullptr;
+    if (at != nullptr && (first == nullptr || at->ordinal() < first->ordinal())) first = at;
+  }
+  return first;
+}
+
+void Causes::add_to(PodCauses& causes, const Position& position) const {
+  const std::uint64_t ordinal = position.ordinal();
+  if (last_runs_ && ordinal < last_runs_->until) {
+    return last_runs_->observed.at(ordinal).values.for_each([&](Rank rank, std::string_view value) {
+      if (workers_.contains(context_.seating.seat_of(rank))) causes.add(rank, position, value);
+    });
+  }
+  for (const auto& [seat, workers] : workers_) {
+    if (const HeldLog* log = observations_.log_of(seat)) log->add_to(causes, ordinal);
+  }
+}
+
 // A position counts only once the partner has all that was observed before it, so no crash takes
 // these values back.
 void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
@@ -102,21 +144,18 @@ void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
   cause::Fresh fresh{slowest().value_or(context_.directory.origin(pod_).position)};
   PodCauses& causes = fresh.causes;
   causes = {poll.from, std::max(poll.from, fresh.reached.ordinal())};
-  const auto is_own = [&](Rank rank) { return workers_.contains(context_.seating.seat_of(rank)); };
-  if (last_runs_) {
-    for (auto& [ordinal, at] : last_runs_->part(causes.from, causes.until).observed) {
-      for (auto& [rank, value] : at.values) {
-        if (is_own(rank)) causes.add(rank, at.position, std::move(value));
-      }
+  std::size_t used = 0;
+  for (const Position* at = first_position_from(poll.from);
+       at != nullptr && at->ordinal() < causes.until; at = first_position_from(at->ordinal() + 1)) {
+    if (used >= poll.room_bytes) {
+      fresh.reached = *at;
+      fresh.has_more = true;
+      causes.until = at->ordinal();
+      break;
     }
-  }
-  const std::uint64_t first = std::max(poll.from, last_runs_ ? last_runs_->until : 0);
-  for (const auto& [seat, workers] : workers_) {
-    for (const auto& [rank, observed] : observations_.entries(seat)) {
-      const std::uint64_t ordinal = observed.position.ordinal();
-      if (observed.is_derived || ordinal < first || ordinal >= causes.until) continue;
-      causes.add(rank, observed.position, std::string(chars_in(to_bytes(observed.value))));
-    }
+    add_to(causes, *at);
+    const auto added = causes.observed.find(at->ordinal());
+    used += kPositionBytes + (added == causes.observed.end() ? 0 : added->second.values.bytes());
   }
   send_cause(context_, leader, {cause::OfSeats{poll.view, std::move(fresh)}});
 }

@@ -36,6 +36,10 @@ class Causes {
   std::optional<Position> slowest() const;
   void answer(const Contact& leader, const cause::PollSeats& poll);
   void answer(const Contact& from, const cause::WantPart& want);
+  void ask_for_last_runs();
+  void take(const cause::Part& part);
+  const Position* first_position_from(std::uint64_t ordinal) const;  // with values, or null
+  void add_to(PodCauses& causes, const Position& position) const;
   void release(std::uint64_t until);
 
   Context& context_;
@@ -45,6 +49,7 @@ class Causes {
   std::optional<CauseCollector> collector_;  // with the leader
   std::optional<CauseGatherer> gatherer_;    // with the root
   std::optional<PodCauses> last_runs_;
+  PodCauses arriving_;  // until it is all of those
   Reminder loading_;
   std::map<Rank, Position> waiting_;  // each with the position of its next round
   Throttle asking_;

@@ -7,7 +7,8 @@ void LogFeed::receive(const LogReceipt& receipt) {
   if (receipt.attempt == attempt_) travelling_.reset();
 }
 
-void LogFeed::ship(const ObservationLog& log) {
+void LogFeed::ship(const HeldLog& log) {
+  if (!whole_at_) whole_at_ = log.end();
   if (held_ >= log.end()) return;
   if (travelling_) {
     // The question follows the shipment in its lane, so a large one is never sent twice for being
@@ -15,16 +16,15 @@ void LogFeed::ship(const ObservationLog& log) {
     if (!asking_.allows(context_.now, kPatience)) return;
     context_.post.waits().repeat(
         to_, {Wait::Kind::kLog, {index(view_), index(seat_), held_ ? *held_ + 1 : 0}});
-    return send({seat_, attempt_});
+    return send({.seat = seat_, .attempt = attempt_, .whole_at = *whole_at_});
   }
-  const bool is_whole = held_ < log.first;
-  const std::uint64_t first = is_whole ? log.first : *held_;
-  LogShipment shipment{seat_, ++attempt_, is_whole, {view_, first, log.floor}};
+  const bool is_first = held_ < log.first();
+  LogShipment shipment{
+      seat_, ++attempt_, is_first,
+      log.part(is_first ? log.first() : *held_, context_.settings.observed_part_bytes), *whole_at_};
   std::size_t bytes = 0;
-  for (const ObservationLog::Entry& entry : std::span(log.entries).subspan(first - log.first)) {
-    shipment.part.entries.push_back(entry);
-    bytes += size_of(entry.observed.value);
-  }
+  for (const auto& [rank, observed] : shipment.part.entries)
+    bytes += kPositionBytes + size_of(observed.value);
   travelling_ = lane_for(bytes);
   asking_.hold_until(context_.now + kPatience);
   send(std::move(shipment));

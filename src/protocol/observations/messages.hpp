@@ -35,9 +35,11 @@ using ObservedByRank = std::map<Rank, std::vector<from_worker::Observed>>;
 struct LogShipment {
   Seat seat{};
   std::uint32_t attempt = 0;
-  bool is_whole = false;  // it replaces the log of an earlier view
+  bool is_first = false;  // the sender has nothing before it
   ObservationLog part;
-  POLDER_FIELDS(seat, attempt, is_whole, part)
+  std::uint64_t whole_at = 0;  // the end that a log must reach before it replaces another
+
+  POLDER_FIELDS(seat, attempt, is_first, part, whole_at)
 };
 
 struct LogReceipt {

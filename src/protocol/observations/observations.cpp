@@ -16,6 +16,7 @@ void Observations::enter_view() {
   arbiter_.reset();
   ruling_.reset();
   feeds_.clear();
+  arriving_.clear();
   waiting_.clear();
   had_observed_ = observes_;
   testifying_.release();
@@ -127,22 +128,22 @@ void Observations::ship() {
 void Observations::keep(const Contact& from, LogShipment shipment) {
   const Seat seat = shipment.seat;
   if (std::ranges::count(duties_, seat) == 0) return;
-  ObservationLog& part = shipment.part;
-  if (shipment.is_whole && (!has_log(seat) || logs_[seat].end() < part.first)) {
-    part.view = view_;
-    logs_[seat] = std::move(part);
-    feed_partner(seat, std::nullopt);
-    context_.stirred = true;
-  } else if (has_log(seat)) {
-    ObservationLog& log = logs_[seat];
-    while (part.first <= log.end() && log.end() < part.end()) {
-      log.entries.push_back(std::move(part.entries[log.end() - part.first]));
-    }
+  std::map<Seat, HeldLog>& logs = has_log(seat) ? logs_ : arriving_;
+  if (shipment.is_first && (!logs.contains(seat) || logs[seat].end() < shipment.part.first))
+    logs[seat] = HeldLog(view_, shipment.part);
+  LogReceipt receipt{seat, shipment.attempt};
+  if (logs.contains(seat)) {
+    if (!shipment.part.entries.empty() && !has_log(seat)) last_arrival_ = context_.now;
+    logs[seat].extend(std::move(shipment.part));
+    receipt.end = logs[seat].end();
   } else if (!ruling_) {
     return;  // which may yet give it an empty log
   }
-  LogReceipt receipt{seat, shipment.attempt};
-  if (has_log(seat)) receipt.end = logs_[seat].end();
+  if (!has_log(seat) && receipt.end >= shipment.whole_at) {
+    logs_[seat] = std::move(arriving_.extract(seat).mapped());
+    feed_partner(seat, std::nullopt);
+    context_.stirred = true;
+  }
   context_.post.send(from, ObservationMessage{view_, receipt});
 }
 
@@ -157,20 +158,20 @@ bool Observations::is_whole() const {
 }
 
 void Observations::trim(const Save& base, bool copies_whole) {
+  constexpr int kMostDroppedAtOnce = 100'000;
   if (copies_whole) {
     std::erase_if(logs_, [&](const auto& entry) { return entry.second.view < view_; });
     history_.erase(history_.begin(), history_.lower_bound(view_));
   }
   for (auto& [seat, log] : logs_) {
-    const auto kept = std::ranges::find_if(log.entries, [&](const ObservationLog::Entry& entry) {
-      const Position& at = entry.observed.position;
-      return at.ordinal() >= base.position.ordinal() ||
-             at[kJobLevel].superstep >= context_.decisions.recorded;
-    });
-    if (kept == log.entries.begin()) continue;
-    log.first += static_cast<std::uint64_t>(kept - log.entries.begin());
-    log.floor = base.position.ordinal();
-    log.entries.erase(log.entries.begin(), kept);
+    for (int left = kMostDroppedAtOnce; left > 0 && !log.entries().empty(); --left) {
+      const from_worker::Observed& observed = log.entries().front().observed;
+      const bool may_be_a_cause = !observed.is_derived && observed.position[kJobLevel].superstep >=
+                                                              context_.decisions.recorded;
+      if (may_be_a_cause || observed.position.ordinal() >= base.position.ordinal()) break;
+      log.drop_first();
+      log.floor = base.position.ordinal();
+    }
   }
 }
 
@@ -185,19 +186,15 @@ std::optional<ObservedByRank> Observations::recall(Seat seat, const Save& start)
   if (!ruling_ || !has_log(seat) || logs_[seat].floor > start.position.ordinal())
     return std::nullopt;
   ObservedByRank values;
-  for (const auto& [rank, observed] : logs_[seat].entries) {
+  for (const auto& [rank, observed] : logs_[seat].entries()) {
     if (observed.position.ordinal() >= start.position.ordinal()) values[rank].push_back(observed);
   }
   return values;
 }
 
-std::span<const ObservationLog::Entry> Observations::entries(Seat seat) const {
-  if (!has_log(seat)) return {};
-  return logs_.at(seat).entries;
-}
-
 bool Observations::is_arriving() const {
   if (!ruling_) return false;
+  if (!arriving_.empty() && context_.now - last_arrival_ < kHeartbeat) return true;
   const PodView& view = context_.roster->view(pod_);
   const auto sends_one = [&](const Member& member) {
     return context_.post.waits().has_inflow(member.address) &&
@@ -210,7 +207,7 @@ bool Observations::is_arriving() const {
 }
 
 bool Observations::is_held(Seat seat, std::uint64_t log_end) const {
-  if (log_end <= logs_.at(seat).first) return true;
+  if (log_end <= logs_.at(seat).first()) return true;
   const auto feed = feeds_.find(seat);
   return ruling_->all_know && (feed == feeds_.end() || feed->second.held() >= log_end);
 }
@@ -221,7 +218,7 @@ bool Observations::takes(Rank rank, FromWorker& message) {
   if (!context_.settings.protect) return observed != nullptr;
   const Seat seat = context_.seating.seat_of(rank);
   if (observed != nullptr) {
-    logs_.at(seat).entries.push_back({rank, std::move(*observed)});
+    logs_.at(seat).add({rank, std::move(*observed)});
     note_observing();
     ship();
     return true;

@@ -26,7 +26,7 @@ class Observations {
 
   // What the seat's workers must get back when they start from that save. None until it is here.
   std::optional<ObservedByRank> recall(Seat seat, const Save& start);
-  std::span<const ObservationLog::Entry> entries(Seat seat) const;
+  const HeldLog* log_of(Seat seat) const { return has_log(seat) ? &logs_.at(seat) : nullptr; }
   bool is_arriving() const;  // a log that it lacks may be among the bytes that are coming
 
   // Every message of a running worker comes by here. If it is taken, release() returns it later,
@@ -65,7 +65,7 @@ class Observations {
 
   Context& context_;
   Pod pod_;
-  std::map<Seat, ObservationLog> logs_;
+  std::map<Seat, HeldLog> logs_;
   HolderHistory history_;
   bool observes_ = false;
   bool is_informed_ = false;
@@ -76,6 +76,9 @@ class Observations {
   std::optional<LogArbiter> arbiter_;  // with the leader
   std::optional<LogRuling> ruling_;
   std::map<Seat, LogFeed> feeds_;
+  // Workers that started on the first parts of a log would observe the rest afresh.
+  std::map<Seat, HeldLog> arriving_;
+  Time last_arrival_;
   std::map<Seat, std::deque<Waiting>> waiting_;
   bool had_observed_ = false;  // as it began
   Throttle testifying_;

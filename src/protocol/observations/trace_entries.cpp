@@ -11,10 +11,10 @@ NamedEntries trace_entries_of(const CauseLog& log) {
   NamedEntries entries;
   for (const auto& [pod, causes] : log.pods) {
     for (const auto& [ordinal, at] : causes.observed) {
-      for (const auto& [rank, value] : at.values) {
+      at.values.for_each([&](Rank, std::string_view value) {
         for (const auto& [name, text] : traces_in(value))
           take_newer(entries, {{std::string(kPrefix) + name, {.value = text}}});
-      }
+      });
     }
   }
   return entries;

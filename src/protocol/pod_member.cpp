@@ -150,7 +150,7 @@ void PodMember::receive(Letter letter) {
             }
             read_server_.receive(from, std::move(query));
           },
-          [&](Answer& answer) { reads_.receive(from.id, std::move(answer)); },
+          [&](Answer& answer) { take(from.id, std::move(answer)); },
           [&](WantImage& want) { image_store_.serve(from, want.item); },
           [&](ReadingImage& word) { image_store_.note_reading(word.item); },
           [&](Offer& offer) {
@@ -196,6 +196,12 @@ void PodMember::pass_on(const Contact& from, RoundMessage message) {
   const bool in_pod = message.level == context_.settings.shape.pod_level();
   if (seat_workers == workers_by_seat_.end() || (in_pod && message.view != view().number)) return;
   Exchange& exchange = seat_workers->second.exchange(message.level);
+  // A survivor's totals have let this seat pass a round that a mate has yet to replay.
+  const bool is_question = std::holds_alternative<WantBatch>(message.body) ||
+                           std::holds_alternative<WantCount>(message.body);
+  if (in_pod && is_question && orders_.standing.has_survivors &&
+      exchange.has_freed_in_replay(message.round))
+    return have_survivors_replay();
   exchange.receive(from, std::move(message));
 }
 
@@ -231,6 +237,18 @@ bool PodMember::is_running(Rank rank) const {
   const auto seat_workers = workers_by_seat_.find(context_.seating.seat_of(rank));
   return seat_workers != workers_by_seat_.end() && seat_workers->second.is_started() &&
          !term_->needs_all_to_replay;
+}
+
+Round PodMember::passed_in_pod(Rank rank) const {
+  const SeatWorkers& workers = workers_by_seat_.at(context_.seating.seat_of(rank));
+  return workers.exchange(context_.settings.shape.pod_level()).delivered();
+}
+
+// Survivors have passed the rounds that others replay, and their totals let one replaying seat
+// outrun another. If all replay, each owner waits for its readers.
+void PodMember::take(MachineId from, Answer answer) {
+  if (answer.is_gone && reads_.awaits(answer.ticket)) have_survivors_replay();
+  reads_.receive(from, std::move(answer));
 }
 
 void PodMember::take(Rank rank, FromWorker message) {
@@ -287,7 +305,11 @@ void PodMember::note_change(const input::FileChanged& change) {
   bool is_in_a_replay = false;
   for (auto& [seat, seat_workers] : workers_by_seat_)
     is_in_a_replay |= seat_workers.note_change(change);
-  if (!is_in_a_replay || !orders_.standing.has_survivors) return;
+  if (is_in_a_replay) have_survivors_replay();
+}
+
+void PodMember::have_survivors_replay() {
+  if (!orders_.standing.has_survivors) return;
   if (!term_->has_orders) return stop_workers();
   term_->needs_all_to_replay = context_.stirred = true;
 }

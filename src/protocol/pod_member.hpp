@@ -99,6 +99,9 @@ class PodMember {
   bool directs() const;
   bool sees_a_fault() const;
   bool is_running(Rank rank) const;
+  Round passed_in_pod(Rank rank) const;
+  void take(MachineId from, Answer answer);
+  void have_survivors_replay();
   void pass_on(Rank rank, FromWorker message);
   bool start_workers();
   void detach(const Save& line);
@@ -119,7 +122,8 @@ class PodMember {
   LogSpiller log_spiller_{context_};
   Reads reads_{context_};
   ReadServer read_server_{context_, publication_store_,
-                          [this](Rank rank) { return is_running(rank); }};
+                          [this](Rank rank) { return is_running(rank); },
+                          [this](Rank rank) { return passed_in_pod(rank); }};
   Printer printer_{context_};
   Observations observations_{context_, pod_};
   ImageStore image_store_;

@@ -85,7 +85,8 @@ struct Query {
 struct Answer {
   std::uint64_t ticket = 0;
   std::optional<Answers> answers;  // none if the machine lacks that publication
-  POLDER_FIELDS(ticket, answers)
+  bool is_gone = false;            // and the owner has passed a later round of the pod
+  POLDER_FIELDS(ticket, answers, is_gone)
 };
 
 }  // namespace polder

@@ -346,7 +346,7 @@ void Exchange::note_mates_start_again() {
 
 // Nobody will replay this round. Memory that is freed now need not be faulted in for the next.
 void Exchange::release(Round round) {
-  if (in_pod_ && level_ != kJobLevel) return trim(round);
+  if (in_pod_ && level_ != kJobLevel) return trim(released_ = round);
   note_unrepeatable(round);
   // The entry itself stays until its floor, because output may still be owed.
   publication_store_.trim(seat_, level_, round);

@@ -21,6 +21,7 @@ class Exchange {
 
   // The round that the workers have sent and not yet been given, if any.
   std::optional<Round> outstanding() const;
+  Round delivered() const { return delivered_; }
   void deliver_if_ready();
 
   // A seat is counted only once its partner can answer reads for it.
@@ -38,6 +39,7 @@ class Exchange {
   // Whether mates that replay the pod's rounds after this one would get all that they need.
   bool can_repeat_after(Round round) const { return std::max(floor_, unrepeatable_) <= round; }
   void note_unrepeatable(Round round) { unrepeatable_ = std::max(unrepeatable_, round); }
+  bool has_freed_in_replay(Round round) const { return round <= std::min(released_, horizon_); }
   void note_mates_start_again();
 
   bool is_behind() const { return sent_ < horizon_; }  // others have long had its next round

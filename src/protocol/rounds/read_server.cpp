@@ -115,6 +115,14 @@ bool ReadServer::look_up(const Lookup& lookup, Answers& answers) const {
   return false;
 }
 
+Answer ReadServer::no_answer(const Query& query) const {
+  const auto is_gone = [&](const Lookup& lookup) {
+    return lookup.level == context_.settings.shape.pod_level() && is_running_(lookup.owner) &&
+           passed_in_pod_(lookup.owner) > lookup.round;
+  };
+  return {query.ticket, std::nullopt, std::ranges::any_of(query.lookups, is_gone)};
+}
+
 Answer ReadServer::answer(const Waiting& one) const {
   const Query& query = one.query;
   Answers answers;
@@ -122,7 +130,7 @@ Answer ReadServer::answer(const Waiting& one) const {
     if (one.cells.contains(lookup)) {
       answers.add(one.cells.at(lookup));
     } else if (!look_up(query.lookups[lookup], answers)) {
-      return {query.ticket, std::nullopt};
+      return no_answer(query);
     }
   }
   return {query.ticket, std::move(answers)};
@@ -133,7 +141,7 @@ void ReadServer::work() {
   std::erase_if(demanding_, [&](const Waiting& one) {
     if (context_.now - one.came <= std::min(kDemandLapses, context_.settings.cut_off / 4))
       return false;
-    context_.post.send(one.asker, Answer{one.query.ticket, std::nullopt});
+    context_.post.send(one.asker, no_answer(one.query));
     return true;
   });
   answer_some();

@@ -15,10 +15,11 @@ namespace polder {
 class ReadServer {
  public:
   ReadServer(Context& context, PublicationStore& publication_store,
-             std::function<bool(Rank)> is_running)
+             std::function<bool(Rank)> is_running, std::function<Round(Rank)> passed_in_pod)
       : context_(context),
         publication_store_(publication_store),
-        is_running_(std::move(is_running)) {}
+        is_running_(std::move(is_running)),
+        passed_in_pod_(std::move(passed_in_pod)) {}
 
   void receive(const Contact& asker, Query query);
   void receive(Rank owner, from_worker::Reveal reveal);
@@ -41,11 +42,13 @@ class ReadServer {
   bool demand(const Query& query, std::uint64_t first_ticket);
   bool look_up(const Lookup& lookup, Answers& answers) const;  // false if it is not here
   Answer answer(const Waiting& one) const;
+  Answer no_answer(const Query& query) const;
   void answer_some();
 
   Context& context_;
   PublicationStore& publication_store_;
   std::function<bool(Rank)> is_running_;
+  std::function<Round(Rank)> passed_in_pod_;  // by the seat of a worker that runs
   std::deque<Waiting> waiting_;
   std::vector<Waiting> demanding_;
   std::map<Rank, std::pair<Round, Time>> last_demands_;

@@ -15,6 +15,7 @@ class Reads {
   void receive(MachineId from, Answer answer);
   void chase();
   void forget_all();
+  bool awaits(std::uint64_t ticket) const { return parts_.contains(ticket); }
   bool is_idle() const { return pending_.empty(); }
   bool holds_up(Rank reader) const { return pending_.contains(reader); }
 

@@ -50,6 +50,7 @@ bool TableAgentSide::carry(Rank rank, const ToWorker& message) {
     ++table_.desk(rank).orders;
     table_.wake(table_.delivered());  // the turn may be waiting for the one who demands
     table_.wake(table_.all_posted());
+    for (const Rank mate : table_.ranks()) table_.wake(table_.desk(mate).posted);
   }
   const auto* delivery = std::get_if<to_worker::Deliver>(&message);
   if (delivery == nullptr || delivery->level != shape_.pod_level()) return false;

@@ -63,3 +63,8 @@ A quarter of the default array's time goes to squeezing and expanding its copies
 It sees each change at once, where another worker's sees the last boundary. So a program that updates and then reads by index can depend on the shape.
 We built the other rule too: the owner reads through the undo log, by an index of its pages. The worker's tests passed, and a fifth of the simulator's schedules failed, since its interpreter states the present rule.
 It would also bring back the copy that `for_each` saves an open array. The present rule stays, because 0.3.0 documented it, and a change would alter such programs' results without a word.
+
+## Later
+
+Both choices broke a promise, and were given up. Fields are [published with their boundary](bugs/read-of-a-crashed-pods-field-stops-another-pods-local-supersteps.md), and
+[an owner reads the last boundary's values](bugs/owners-get-sees-an-update-so-the-result-depends-on-the-shape.md).

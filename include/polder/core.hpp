@@ -69,6 +69,7 @@ struct ArrayInfo {
   bool is_field = false;  // of a stencil, so its tiles move
 };
 
+class FieldHolder;
 struct HeldField;
 
 struct TransferEnd {
@@ -271,8 +272,13 @@ class Worker {
   virtual ArrayId declare_field(const HeldField& field) = 0;
   virtual void will_change(ArrayId field) = 0;
   virtual void will_move(ArrayId field) = 0;  // to other workers, outside an advance
-  virtual void set_advancing(bool is_advancing) = 0;
+  virtual void set_advancing(const FieldHolder* stencil) = 0;  // null once it has ended
   virtual void fence_fields(StepId step) = 0;
+  virtual void pass_empty_advance() = 0;  // one boundary of the job, after a loop of no supersteps
+  // A constant is loaded whenever cuts or faults call for it, so a replay makes other reads in
+  // `load` than the first execution. None is recorded, and all that it may read is published.
+  virtual void declare_constant() = 0;
+  virtual void load_constant(const FieldHolder& stencil, const std::function<void()>& load) = 0;
 
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;

@@ -14,6 +14,8 @@ class FieldHolder {
   virtual RawView held_cells(std::size_t field) = 0;  // a use. It calls no code of the program
   virtual RawView view(StepId step, std::size_t field, bool changes) = 0;  // as the program's own
   virtual bool is_inherited() const = 0;
+  virtual void will_land_writes(std::size_t field) = 0;  // in its held cells
+  virtual void note_wait() = 0;                          // after each, also on the way back in
 };
 
 struct HeldField {

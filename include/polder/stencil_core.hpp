@@ -37,6 +37,7 @@ struct StencilOptions {
 struct Advanced {
   Index steps = 0;
   Index taken = 0;
+  bool was_ended = false;  // early, by a review, so no steps are left
 };
 
 // In a network, node `to` hears what node `from` set `delay` steps before. A delay of 0 stands for

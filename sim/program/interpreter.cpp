@@ -60,7 +60,7 @@ Interpreter::Interpreter(Shape shape, const std::vector<std::size_t>& cells_by_r
     : shape_(std::move(shape)) {
   for (const std::size_t cells : cells_by_rank) {
     const Memory zeros(cells);
-    members_.push_back({zeros, zeros, std::vector(shape_.depth(), Tier{.seen = zeros})});
+    members_.push_back({zeros, zeros, zeros, std::vector(shape_.depth(), Tier{.seen = zeros})});
   }
 }
 
@@ -80,6 +80,7 @@ void Interpreter::move(Cell from, Cell to) {
     memory[to.slot] = value;
   };
   Member& owner = member(to.owner);
+  set(owner.committed);
   set(owner.own);
   set(owner.draft);
   for (Tier& level : owner.tiers) {
@@ -96,7 +97,7 @@ std::size_t Interpreter::declare_state(Source source) {
 }
 
 Bits Interpreter::read(Rank reader, Cell cell) const {
-  return reader == cell.owner ? member(reader).own[cell.slot] : ghost(reader, cell);
+  return reader == cell.owner ? member(reader).committed[cell.slot] : ghost(reader, cell);
 }
 
 Bits Interpreter::ghost(Rank reader, Cell cell) const {
@@ -107,12 +108,13 @@ void Interpreter::take_view(Rank rank) {
   Member& viewer = member(rank);
   viewer.has_view = true;
   if (!viewer.early || std::exchange(viewer.early->is_viewed, true)) return;
+  viewer.committed = viewer.early->committed;
   viewer.own = viewer.early->own;
   viewer.draft = viewer.early->draft;
 }
 
 Bits Interpreter::look(Rank reader, Cell cell) const {
-  return reader == cell.owner ? read(reader, cell) : look_around(reader, cell);
+  return reader == cell.owner ? member(reader).own[cell.slot] : look_around(reader, cell);
 }
 
 Bits Interpreter::look_around(Rank reader, Cell cell) const {
@@ -175,7 +177,8 @@ void Interpreter::arrive(Level level, Rank rank) {
     const auto seen = std::make_shared<std::vector<std::vector<Tier>>>();
     for (const Member& each : members_) seen->push_back(each.tiers);
     for (const Rank each : shape_.group(level, rank)) {
-      member(each).early = Early{member(each).own, member(each).draft, seen};
+      member(each).early =
+          Early{member(each).committed, member(each).own, member(each).draft, seen};
     }
   }
   is_arriving_ = true;
@@ -250,7 +253,7 @@ void Interpreter::land(Level level, Rank rank) {
     for (const auto& [state, values] : received.gifts) {
       owner.states[state] = reduce(sources_[state], values);
     }
-    owner.own = owner.draft;
+    owner.committed = owner.own = owner.draft;
     here.seen = here.published;
     for (const Level inner : shape_.levels()) {
       if (inner > level) tier(each, inner).seen = owner.draft;

@@ -81,6 +81,7 @@ class Interpreter {
   };
   // A member as it was at arrive(), and the writes that the inner boundaries of that have landed.
   struct Early {
+    Memory committed;
     Memory own;
     Memory draft;
     std::shared_ptr<const std::vector<std::vector<Tier>>> seen;  // of all members
@@ -88,8 +89,9 @@ class Interpreter {
     bool is_viewed = false;
   };
   struct Member {
-    Memory own;    // what its own reads see
-    Memory draft;  // the same, with all that its views have changed
+    Memory committed;  // what its own reads by index see
+    Memory own;        // what its views see, with the changes of update()
+    Memory draft;      // the same, with all that its views have changed
     std::vector<Tier> tiers;
     std::vector<std::vector<Bits>> states;
     std::vector<Letter> mail;

@@ -142,6 +142,9 @@ std::optional<Advanced> advance_of(const core::Predecessor& old, std::string_vie
 
   const auto& [supersteps, finished, inner_loops, site] = old.loops.back();
   for (const Course& course : courses_for(site, *steps, *plan, plan_teams(plan->options.threads))) {
+    // A review that ends the advance cuts its loop short.
+    if (finished == supersteps && finished < course.supersteps && course.is_review(finished - 1))
+      return {{*steps, course.legs_of(finished - 1).front().first, true}};
     if (course.supersteps != supersteps) continue;
     const bool is_over = finished >= course.supersteps;
     return {{*steps, is_over ? *steps : course.legs_of(finished).front().first}};

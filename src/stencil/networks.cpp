@@ -141,7 +141,16 @@ DelayLine& Networks::line_of(core::NodeId node) {
   return lines_[wirings_[node.network].first_node + node.number];
 }
 
+void Networks::require_values() const {
+  if (!are_missing_) return;
+  throw UsageError(
+      "this save is an earlier release's. A superstep read a network in own() and left its loop, "
+      "and the save lacks the values that it saw. It is kept. If no result depends on them, resume "
+      "with --accept-incomplete-save. Otherwise first write the loop's outcome into the program");
+}
+
 core::Bytes Networks::value_of(const core::RawSlice& slice, core::NodeId node) {
+  require_values();
   return line_of(node).born(slice.steps_ahead);
 }
 
@@ -174,6 +183,7 @@ std::vector<core::InTransit> Networks::in_transit(const core::RawSlice& slice,
   for (std::size_t link = 0; link < specs_[network].links.size(); ++link) {
     DelayLine& line = lines_[wirings_[network].first_link + link];
     for (const Index birth : line.births_in({grid_, 0, slice.box, slice.box})) {
+      require_values();
       found.push_back({link, -birth, line.born(birth)});
     }
   }

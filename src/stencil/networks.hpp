@@ -27,6 +27,7 @@ class Networks : public core::Networks {
   // Both teams of a passage can tell which values it has, so those go end to end.
   std::string pack(const Passage& passage);
   void unpack(const Passage& passage, core::Bytes packed);  // or zeros, if there are no bytes
+  void note_missing() { are_missing_ = true; }  // from a save, so that reading a value throws
 
   Point3 cell_of(core::NodeId node) const override;
   std::vector<std::size_t> nodes_in(std::size_t network, const Box3& box) const override;
@@ -44,6 +45,7 @@ class Networks : public core::Networks {
     std::vector<std::vector<std::size_t>> lines_from;  // by node
   };
 
+  void require_values() const;
   DelayLine& line_of(core::NodeId node);
   std::vector<std::span<std::byte>> values_in(const Passage& passage);
 
@@ -53,6 +55,7 @@ class Networks : public core::Networks {
   std::vector<DelayLine> lines_;  // a node's own value is a line to itself, with a delay of 1
   std::vector<DelayLine*> held_;
   Index steps_ahead_ = 0;
+  bool are_missing_ = false;
 };
 
 }  // namespace polder::stencil

@@ -42,6 +42,7 @@ constexpr Index kStridesInBox = 12;
 
 // Few machines give a team more cores than this, and workers cannot know it alike.
 constexpr int kExpectedCores = 2;
+constexpr double kMostImages = 1000;
 
 struct Cadence {
   Index leg_steps = 1;  // at most
@@ -113,6 +114,34 @@ Course even_course(const Leg& whole, const Cadence& cadence) {
 Course after_superstep(const std::vector<Leg>& first, const Course& rest) {
   return {rest.supersteps + 1,
           [=](Index superstep) { return superstep == 0 ? first : rest.legs_of(superstep - 1); }};
+}
+
+// A team holds, and exchanges, each image of the grid that a change can come from in a leg.
+Index most_steps_for_images(const Grid& grid, Index steps) {
+  const auto images = [&] {
+    double count = 1;
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      if (grid.wraps.at(axis))
+        count *=
+            static_cast<double>(1 + 2 * ceiling_of(steps * grid.reach, grid.bounds.extent(axis)));
+    }
+    return count;
+  };
+  while (steps > 1 && images() > kMostImages) steps /= 2;
+  return steps;
+}
+
+// The supersteps stay as they are, since saves count them.
+Course with_legs_of_at_most(Index steps, const Course& course) {
+  return {course.supersteps, [=](Index superstep) {
+            std::vector<Leg> legs;
+            for (const Leg& leg : course.legs_of(superstep)) {
+              const Index parts = std::max<Index>(ceiling_of(leg.steps, steps), 1);
+              for (Index number = 0; number < parts; ++number)
+                legs.push_back(part_of(leg, parts, number));
+            }
+            return legs;
+          }};
 }
 
 }  // namespace
@@ -190,6 +219,9 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
       found = after_superstep(even_course({0, quick.steps()}, quick).legs_of(0),
                               even_course({quick.steps(), steps - quick.steps()}, usual));
     }
+    if (grid.is_periodic())
+      found = with_legs_of_at_most(most_steps_for_images(grid.with_reach(reach), usual.leg_steps),
+                                   found);
     const bool starts_empty = opening == Opening::kByWorkAndSpeed && legs_to_fit > 0;
     return starts_empty ? after_superstep(std::vector<Leg>(legs_to_fit), found) : found;
   };

@@ -83,6 +83,12 @@ class Stencil : public core::Stencil,
                                               : name_of_field(name_, spec.name, spec.kind),
                             {core::Type::kPlain, spec.outside.size()}, spec.outside);
     }
+    if (spec.load) {
+      worker_.declare_constant();
+      spec.load = [this, load = std::move(spec.load)](const core::RawSlice& slice) {
+        worker_.load_constant(*this, [&] { load(slice); });
+      };
+    }
     fields_.push_back(std::move(spec));
     nowhere_.push_back(nullptr);
     return fields_.size() - 1;
@@ -124,6 +130,15 @@ class Stencil : public core::Stencil,
 
   bool is_inherited() const override { return is_inherited_; }
 
+  void will_land_writes(std::size_t field) override {
+    if (const auto snapshot = snapshot_.lock()) snapshot->note_landing(field);
+  }
+
+  void note_wait() override {
+    if (const auto snapshot = snapshot_.lock()) snapshot->note_wait();
+    if (stand_in_) stand_in_->replay_wait();
+  }
+
   void inherit(std::size_t field, std::string_view saved_as) override {
     const std::optional<std::vector<core::SavedState>> states = worker_.saved_states();
     if (!states) return;
@@ -161,7 +176,8 @@ class Stencil : public core::Stencil,
     }
     core::RawSlice slice = cells();
     if (is_first) {
-      const auto snapshot = std::make_shared<ViewSnapshot>(grid_, fields_, slice);
+      const auto snapshot = std::make_shared<ViewSnapshot>(grid_, fields_, slice,
+                                                           owner_ ? owner_->pack_networks() : "");
       snapshot_ = snapshot;
       worker_.recall([snapshot] { return snapshot->describe(); });
     }
@@ -195,9 +211,8 @@ class Stencil : public core::Stencil,
     const std::string name = site_of_advance(call, is_after_0_3, site.file);
     site.file = name;
     const Course course = schedule(!is_after_0_3).course(call);
-    bool has_new_rules = true;
     const bool is_open = options_.access == Access::kOpen;
-    worker_.set_advancing(true);
+    worker_.set_advancing(this);
     may_be_ahead_ = may_run_on(rules) || rules.review;
     const std::byte advanced = (history & kIsAfter03) | kHasAdvanced;
     const Grid grid = grid_.with_reach(call.reach);
@@ -209,7 +224,7 @@ class Stencil : public core::Stencil,
       if (!is_review) count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, history_, core::bytes_of(advanced), false);
-      if (owner() && std::exchange(has_new_rules, false)) owner()->begin_advance(rules);
+      if (owner() && at.number == 0) owner()->begin_advance(rules);
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
         const Outlook outlook =
@@ -228,7 +243,9 @@ class Stencil : public core::Stencil,
       return goes_on;
     });
     may_be_ahead_ = false;
-    worker_.set_advancing(false);
+    worker_.set_advancing(nullptr);
+    // On another number of machines it might have had a superstep.
+    if (course.supersteps == 0 && is_after_0_3) worker_.pass_empty_advance();
     return steps;
   }
 
@@ -363,7 +380,7 @@ class Stencil : public core::Stencil,
     is_in_use_ = true;
     const std::optional<std::string> description = worker_.recall({});
     stand_in_.reset();
-    if (description) stand_in_.emplace(grid_, fields_, bytes_in(*description));
+    if (description) stand_in_.emplace(grid_, fields_, networks_, bytes_in(*description));
   }
 
   // Null on a worker that only lends its core.

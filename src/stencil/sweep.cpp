@@ -131,7 +131,7 @@ void Sweep::settle(const Box3& box, std::span<const Box3> moving) const {
   for (const Box3& part : difference(changed, moving)) {
     storage.mirror(part, stage_.first - setting_.present);
     const Box3 owned = overlap(part, zone_.owned);
-    if (owned.empty() || !(has_records || rules.settle)) continue;
+    if (owned.empty() || !(has_records || rules.settle || rules.settle_before)) continue;
     const ScratchCells scratch(setting_.grid, storage, slice_of(owned, 0));
     rules.kernel(scratch.slice());
     scratch.hand_back_records();

@@ -49,9 +49,11 @@ struct Zone {
  private:
   static void visit_around(Box3 box, std::span<const Frustum> holes, Index step, auto& visit) {
     if (box.empty()) return;
+    // A grid that wraps has a hole for each image, so only those that cut the box may nest calls.
+    while (!holes.empty() && intersection(box, holes.front().at(step)).empty())
+      holes = holes.subspan(1);
     if (holes.empty()) return visit(box);
     const Box3 hole = holes.front().at(step);
-    if (intersection(box, hole).empty()) return visit_around(box, holes.subspan(1), step, visit);
     for (std::size_t axis = 0; axis < 3; ++axis) {
       Box3 before = box;
       Box3 after = box;

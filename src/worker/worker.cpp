@@ -269,6 +269,7 @@ core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
 
 core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
   mail_.gaps.clear();
+  fields().end_views();
   const auto next = running([&] { return settle_before(supersteps_.end_superstep(step, ending)); });
   input_socket::report_place(place_in(loops_));
   return next;
@@ -308,6 +309,7 @@ void Worker::wait(StepId step) {
   running([&] { loops_.note_wait(); });
   effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
   if (loops_.reentering()) checked([&] { supersteps_.skip_wait(loops_.find(step)); });
+  fields().note_wait();
 }
 
 void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
@@ -361,6 +363,11 @@ PrivateBytes& Worker::changeable(StateId state) {
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
+  if (fields().is_loading()) {
+    fail(
+        "the `load` of a constant called observe(), but it is called again whenever cells move. "
+        "Observe the value in a superstep, and let `load` get it from a state");
+  }
   const auto as_it_is_now = [&] {
     input_socket::report_observing(true);
     auto value = look();  // an exception ends the job

@@ -71,8 +71,11 @@ class Worker : public core::Worker {
   core::ArrayId declare_field(const core::HeldField& field) override;
   void will_change(core::ArrayId field) override { fields().keep_before_change(field); }
   void will_move(core::ArrayId field) override;
-  void set_advancing(bool is_advancing) override { fields().set_advancing(is_advancing); }
+  void set_advancing(const core::FieldHolder* stencil) override { fields().set_advancing(stencil); }
   void fence_fields(core::StepId step) override;
+  void pass_empty_advance() override;
+  void declare_constant() override;
+  void load_constant(const core::FieldHolder& stencil, const std::function<void()>& load) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;
   [[noreturn]] void refuse(std::string_view message) final;
@@ -153,8 +156,7 @@ class Worker : public core::Worker {
   Box3 tile_of_field(core::ArrayId field, int rank);
   void read_field(core::StepId step, core::ArrayId field, std::span<std::byte> out,
                   const std::function<void(FieldRead&)>& read);
-  Bytes observe_read(std::string_view name, std::span<std::byte> out,
-                     const std::function<void()>& read);
+  Bytes observe_read(core::ArrayId id, std::span<std::byte> out, const std::function<void()>& read);
   void begin_view(core::StepId step);
   std::byte* open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes);
   Level to_level(int level) const;

@@ -46,7 +46,9 @@ std::byte* Worker::open_view(SharedArray& array, core::ViewMode mode, std::span<
   const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(array.id()) &&
                      (loops_.innermost().number == 0 || boundaries_.may_split_pod());
   if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
-  if (loops_.innermost().id != without_jump_)
+  // A read by index takes the values before an update from the same log as a jump.
+  const bool may_be_read = mode == core::ViewMode::kUpdate && boundaries_.may_read(array);
+  if (loops_.innermost().id != without_jump_ || may_be_read)
     supersteps_.stand_ins().note_view(array, boundaries_.view_clock());
   if (mode == core::ViewMode::kUpdate) {
     loops_.journal().settle_reads_of(array.id());
@@ -129,7 +131,7 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
   const auto read = [&]() -> Bytes {
     SharedArray& found = catalog_[array];
     const auto gather = [&] { reader_.gather(found, points, out); };
-    if (is_on_demand(found, points)) return observe_read(found.name(), out, gather);
+    if (is_on_demand(found, points)) return observe_read(array, out, gather);
     gather();
     return out;
   };
@@ -148,9 +150,7 @@ void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std
   };
   const std::uint64_t source = source_of_value(ValueKind::kArray, index(array), out.size());
   if (!loops_.reentering() && checked([&] { return is_on_demand(catalog_[array], box); })) {
-    const auto observe = [&] {
-      return observe_read(catalog_[array].name(), out, [&] { read(out); });
-    };
+    const auto observe = [&] { return observe_read(array, out, [&] { read(out); }); };
     return copy_unless_same(journalled(step, source, observe), out);
   }
   // The tile may change under an open update(), and when a view follows an arrive().
@@ -205,22 +205,48 @@ void Worker::fence_fields(StepId step) {
   if (fields().are_open()) effect(step, [&](LoopFrame& frame) { supersteps_.fence(frame); });
 }
 
-Bytes Worker::observe_read(std::string_view name, std::span<std::byte> out,
+void Worker::pass_empty_advance() {
+  if (!loops_.reentering()) running([&] { supersteps_.pass_empty_advance(); });
+}
+
+void Worker::declare_constant() {
+  fields().note_constant();
+  if (!loops_.reentering()) running([&] { supersteps_.publish_withheld(); });
+}
+
+void Worker::load_constant(const core::FieldHolder& stencil,
+                           const std::function<void()>& load) try {
+  fields().set_loading(&stencil);
+  load();
+  fields().set_loading(nullptr);
+} catch (...) {
+  fields().set_loading(nullptr);
+  throw;
+}
+
+// A replay can read again whatever a round has published, and may need other cells of it.
+Bytes Worker::observe_read(ArrayId id, std::span<std::byte> out,
                            const std::function<void()>& read) {
-  supersteps_.footprint().end_before_observing();
+  const bool is_loading = fields().is_loading();
+  if (!is_loading) supersteps_.footprint().end_before_observing();
+  if (is_loading ||
+      (is_field(id) ? boundaries_.publishes_fields() : !boundaries_.has_withheld_arrays())) {
+    read();
+    return out;
+  }
   const Bytes values = read_observer_.observe(boundaries_.position(), [&] {
     read();
     return std::vector(out.begin(), out.end());
   });
   if (values.size() == out.size()) return values;
-  throw UsageError(
-      fmt::format("the program is not deterministic: a replay reads other cells of '{}'", name));
+  throw UsageError(fmt::format(
+      "the program is not deterministic: a replay reads other cells of '{}'", info(id).name));
 }
 
 void Worker::read_field(StepId step, ArrayId field, std::span<std::byte> out,
                         const std::function<void(FieldRead&)>& read) {
   if (out.empty()) return;
-  const auto first_read = [&] {
+  const auto first_read = [&]() -> Bytes {
     const Field& found = fields()[field];
     if (boundaries_.split(kJobLevel)) {
       throw UsageError(
@@ -231,7 +257,7 @@ void Worker::read_field(StepId step, ArrayId field, std::span<std::byte> out,
     boundaries_.require_published(core::read_kind(found.element.type, found.dimensions), kJobLevel,
                                   found.name);
     FieldRead one(agent_, fields(), field, boundaries_.position()[kJobLevel].passed, out);
-    return observe_read(found.name, out, [&] { read(one); });
+    return observe_read(field, out, [&] { read(one); });
   };
   const auto source = source_of_value(ValueKind::kField, number_of_field(field), out.size());
   copy_unless_same(journalled(step, source, first_read), out);

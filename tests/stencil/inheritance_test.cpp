@@ -1,7 +1,7 @@
 // A program with another reach, other options and other fields goes on from any save of a stencil.
 #include <gmock/gmock.h>
 
-#include "hub.hpp"
+#include "everywhere.hpp"
 #include "polder/stencil.hpp"
 
 namespace polder::testing {
@@ -70,19 +70,6 @@ void new_program(Job& job) {
   check(taken + 3, taken);
   for (auto& step : job.once()) grid.revert(step);
   check(0, 0);
-}
-
-std::vector<std::vector<Snapshot>> job_saves_of(const Hub& old) {
-  std::vector<std::vector<Snapshot>> saves;
-  for (const Hub::Worker& worker : old.workers) {
-    std::size_t number = 0;
-    for (const from_worker::Saved& save : worker.saves) {
-      if (save.point.level != kJobLevel) continue;
-      saves.resize(std::max(saves.size(), number + 1));
-      saves[number++].push_back(save.state);
-    }
-  }
-  return saves;
 }
 
 TEST(Inheritance, GivesTheCellsOfEverySaveOnAnyNumberOfMachines) {

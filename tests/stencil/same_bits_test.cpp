@@ -9,7 +9,7 @@
 #include <random>
 #include <set>
 
-#include "hub.hpp"
+#include "everywhere.hpp"
 #include "polder/stencil.hpp"
 #include "stencil/grid.hpp"
 
@@ -23,6 +23,8 @@ std::uint64_t hash_of(const Point3& point, std::uint64_t value) {
   for (const Index index : point.at) value = (value ^ (value >> 29) ^ index) * 0x9e3779b97f4a7c15;
   return value ^ (value >> 32);
 }
+
+enum class Source : std::uint8_t { kFormula, kArray, kArrayOnDemand, kField };
 
 // A blot starts at a cell when it is stirred, and spreads at full reach. Zeros are at rest.
 struct Blots {
@@ -38,6 +40,7 @@ struct Blots {
   std::vector<Point3> nodes;
   std::vector<CellLink> links;
   std::array<bool, 3> wraps{};
+  Source source_of_ground = Source::kFormula;
 
   Point3 wrapped(Point3 point) const {
     for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -139,7 +142,9 @@ class Divided {
         totals_(stencil_.template record<std::uint64_t>()),
         ground_(stencil_.template constant<Word>(
             [&](const Box<N>& box, const FieldView<Word, N>& cells) {
-              each(box, [&](const Point3& point) { at(cells, point) = blots_.ground(point); });
+              const std::vector<Word> read = source_ ? job_.get_box(*source_, box) : ground_in(box);
+              auto next = read.begin();
+              each(box, [&](const Point3& point) { at(cells, point) = *next++; });
             },
             blots.ground({-1, -1, -1}))),
         watched_here_(job.state<std::uint64_t>("watched here")),
@@ -149,6 +154,7 @@ class Divided {
     for (const Point3& cell : blots.nodes)
       cells.push_back(core::narrow<N>(stencil::box_of(cell)).begin);
     if (!cells.empty()) network_ = stencil_.template network<Word>("network", cells, blots.links);
+    if (blots.source_of_ground != Source::kFormula) lay_ground();
   }
 
   // Returns the boxes that this worker has held between advances.
@@ -191,6 +197,26 @@ class Divided {
   }
 
  private:
+  std::vector<Word> ground_in(const Box<N>& box) const {
+    std::vector<Word> ground;
+    each(box, [&](const Point3& point) { ground.push_back(blots_.ground(point)); });
+    return ground;
+  }
+
+  void lay_ground() {
+    const Box<N> grid = core::narrow<N>(blots_.grid);
+    if (blots_.source_of_ground == Source::kField) {
+      source_ = other_.emplace(job_, "ground", grid.end, 1).template field<Word>("ground");
+    } else {
+      const bool is_open = blots_.source_of_ground == Source::kArray;
+      source_ = job_.array<Word>("ground", Layout<N>::strips(grid, job_.ranks()),
+                                 {.access = is_open ? Access::kOpen : Access::kOpenOnDemand});
+    }
+    for (const Step& step : job_.once()) {
+      if (step.rank() == 0) step.put(*source_, grid, ground_in(grid));
+    }
+  }
+
   StencilOptions with_wraps(StencilOptions options) const {
     options.periodic.assign(blots_.wraps.end() - N, blots_.wraps.end());
     return options;
@@ -305,6 +331,8 @@ class Divided {
   Field<Word> values_;
   Record<std::uint64_t> totals_;
   Constant<Word> ground_;
+  std::optional<Stencil<N>> other_;
+  std::optional<Array<Word, N>> source_;  // of the ground
   std::optional<CellNetwork<Word>> network_;
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;
@@ -500,6 +528,55 @@ TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
 INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
 INSTANTIATE_TEST_SUITE_P(WithLinks, OtherSeats, seeds_from(kFirstSeedWithLinks, 5));
 INSTANTIATE_TEST_SUITE_P(Periodic, OtherSeats, seeds_from(kFirstPeriodicSeed, 5));
+
+class EverySave : public SameBits {
+ protected:
+  // Small enough to run once for each save, and no option follows from another.
+  Blots draw_small_blots(bool is_solid) {
+    Blots blots = draw_blots(is_solid);
+    blots.grid.end = is_solid ? Point3{draw(1, 12), draw(1, 9), draw(1, 9)}
+                              : Point3{1, draw(1, 60), draw(1, 60)};
+    blots.advances = {draw(0, 3), draw(1, 16)};
+    const Point3 end = blots.grid.end;
+    blots.stirs = {{draw(0, 4), {draw(0, end[0] - 1), draw(0, end[1] - 1), draw(0, end[2] - 1)}}};
+    for (bool* option :
+         {&blots.runs_on, &blots.reaches_by_rules, &blots.is_ended_by_review, &blots.rest_lasts})
+      *option = draw(0, 1) == 0;
+    blots.source_of_ground = static_cast<Source>(draw(0, 3));
+    if (const Index kind = draw(0, 2); kind == 0) {
+      blots.wraps = {is_solid && draw(0, 1) == 0, draw(0, 1) == 0, draw(0, 1) == 0};
+    } else if (kind == 1) {
+      draw_network(blots);
+    }
+    return blots;
+  }
+};
+
+TEST_P(EverySave, ResumesOnOtherSeatsToTheSameBits) {
+  const bool is_solid = draw(0, 3) == 0;
+  const Blots blots = draw_small_blots(is_solid);
+  StencilOptions options = draw_options();
+  if (draw(0, 1) == 0) options.cell_time = std::chrono::seconds(1);  // a superstep for each step
+  options.access = draw(0, 1) == 0 ? Access::kOpen : Access::kClosed;
+  const Program program = [&](Job& job) {
+    is_solid ? Divided<3>(job, blots, options).run() : Divided<2>(job, blots, options).run();
+  };
+  const std::vector expected{undivided(blots).text()};
+  const char* const shape = std::array{"4", "2x3", "2x2x2"}.at(draw(0, 2));
+  const std::unique_ptr<Hub> first = draw_seats(shape);
+  ASSERT_EQ(first->run(program), "");
+  ASSERT_EQ(first->lines, expected);
+  for (std::size_t number = job_saves_of(*first).size(); number-- > 0;) {
+    SCOPED_TRACE(number);
+    std::unique_ptr<Hub> next;
+    while (!next || next->seat_starts == first->seat_starts) next = draw_seats(shape);
+    next->resume_from(*first, number);
+    ASSERT_EQ(next->run(program), "");
+    ASSERT_EQ(next->lines, expected);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EverySave, ::testing::Range(0, 40));
 
 TEST(Cuts, FollowTheCellsThatMove) {
   const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};

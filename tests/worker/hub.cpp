@@ -143,6 +143,7 @@ std::string Hub::run(const Program& program) {
                                      .keeps_observed = true,
                                      .circumstances = circumstances,
                                      .wants_addenda = wants_addenda});
+    std::get<to_worker::Start>(inbox.back()).edition = edition;
     if (!origins.empty()) std::get<to_worker::Start>(inbox.back()).state = origins[index(rank)];
     inbox.insert(inbox.end(), orders.begin(), orders.end());
   }
@@ -159,6 +160,21 @@ std::string Hub::run(const Program& program) {
   }
   threads.clear();
   return failure_;
+}
+
+void Hub::resume_from(const Hub& other, std::size_t number) {
+  first_seat_starts = other.first_seat_starts.value_or(other.seat_starts);
+  for (std::size_t rank = 0; rank < workers.size(); ++rank) {
+    std::size_t passed = 0;
+    for (const from_worker::Saved& save : other.workers[rank].saves) {
+      if (save.point.level != kJobLevel || passed++ != number) continue;
+      origins.push_back(save.state);
+      for (const Level level : shape.levels()) {
+        const std::pair key(level, save.position[level].passed);
+        workers[rank].sent[key] = other.workers[rank].sent.at(key);
+      }
+    }
+  }
 }
 
 std::string Hub::replay(Rank rank, const from_worker::Saved& save, const Program& program) {
@@ -182,6 +198,7 @@ void Hub::take(Rank rank, FromWorker message) {
     const Round round = send->position[level].sent;
     worker.sent[{level, round}] = std::move(*send);
     for (const Rank member : shape.group(level, rank)) try_delivery(member, level, round);
+    answer_readers();
   } else if (const auto* read = std::get_if<from_worker::Read>(&message)) {
     ++worker.reads;
     worker.reading = *read;
@@ -189,7 +206,9 @@ void Hub::take(Rank rank, FromWorker message) {
     for (const Lookup& lookup : read->lookups) {
       to_worker::Demand demand{lookup.round, lookup.space, next_ticket_++, lookup.spans};
       if (!may_be_withheld(lookup.space)) demand.ticket = 0;
-      if (find(lookup) == nullptr) workers[index(lookup.owner)].inbox.push_back(std::move(demand));
+      const bool is_from_owner = demand.ticket != 0 || lookup.level == shape.pod_level();
+      if (is_from_owner && find(lookup) == nullptr)
+        workers[index(lookup.owner)].inbox.push_back(std::move(demand));
     }
     answer_readers();
   } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
@@ -255,6 +274,7 @@ void Hub::try_delivery(Rank rank, Level level, Round round) {
 
 const Version* Hub::find(const Lookup& lookup) const {
   const Worker& owner = workers[index(lookup.owner)];
+  if (!owner.sent.contains({lookup.level, lookup.round})) return nullptr;  // it is behind
   const Versions& sent = owner.sent.at({lookup.level, lookup.round}).publication;
   if (sent.contains(lookup.space)) return &sent.at(lookup.space);
   EXPECT_TRUE(lookup.level == shape.pod_level() || may_be_withheld(lookup.space));

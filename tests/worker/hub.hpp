@@ -22,6 +22,9 @@ class Hub {
   // Returns the first failure's message, or nothing.
   std::string run(const Program& program);
 
+  // Before run(). It starts from the other's job save of that number, with what that publishes.
+  void resume_from(const Hub& other, std::size_t number);
+
   // Runs one worker again against the log. It must send the same bytes as it did before.
   std::string replay(Rank rank, const from_worker::Saved& save, const Program& program);
 
@@ -48,6 +51,7 @@ class Hub {
   std::vector<Snapshot> origins;  // by rank, for a job that resumes
   to_worker::Circumstances circumstances;
   bool wants_addenda = true;
+  std::uint64_t edition = 0;  // another than the origins' lets loops stand on other lines
   std::vector<Worker> workers;
   std::vector<std::string> lines;
 

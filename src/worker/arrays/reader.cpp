@@ -155,7 +155,7 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
 
 // A mate that is behind has only to take in a round that this worker has already passed.
 Reader::Nearby Reader::find_nearby(SharedArray& array, Rank owner) {
-  if (owner == agent_.rank()) return {{array.tile().front(), array.tile().format().bytes}};
+  if (owner == agent_.rank()) return {{array.tile().committed(), array.tile().format().bytes}};
   if (agent_.table() == nullptr) return {};
   const std::optional<Window> window = Window::find(*agent_.table(), owner, index(array.id()));
   if (!window) return {};

@@ -28,6 +28,10 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
     throw UsageError("update() cannot share a superstep with write() or overwrite()");
   }
   in_place_ = in_place;
+  if (!has_writable_view()) {
+    before_update_ = seen_.is_remembered ? std::optional(seen_.moment) : std::nullopt;
+    back_is_committed_ = false;
+  }
   release_back();
   if (in_place) {
     for (Past* const past : {&seen_, &pinned_}) log_update(*past, boxes);
@@ -57,6 +61,21 @@ void Tile::commit() {
     std::ranges::copy(difference(written_, stale_), std::back_inserter(stale_));
   }
   written_.clear();
+}
+
+const std::byte* Tile::committed() {
+  if (!is_updating()) return front();
+  if (back_is_committed_) return back_->data();
+  if (!before_update_) {
+    throw UsageError(
+        "an array was read by index after update(), by code that was loaded after the job began. "
+        "Call polder::allow_reads<T, N>() in the program itself");
+  }
+  copy_front();
+  seen_.undo.undo(*before_update_,
+                  [&](std::uint64_t page) { return back_->data() + page * kPageBytes; });
+  back_is_committed_ = true;
+  return back_->data();
 }
 
 std::size_t Tile::remember() { return remember_in(seen_); }
@@ -101,7 +120,10 @@ Chain Tile::recollect(const Past& past, std::size_t moment, Allocator& allocator
   return chain;
 }
 
-void Tile::forget() { seen_.forget(); }
+void Tile::forget() {
+  seen_.forget();
+  before_update_.reset();
+}
 
 void Tile::Past::forget() {
   is_remembered = undoes_back = false;
@@ -265,7 +287,9 @@ void Tile::combine(Operation operation, const Write& write) const {
   POLDER_ASSERT(offset <= format_.bytes && values.size() <= format_.bytes - offset);
   if (writing_back()) return apply_operation(operation, type_, back_->data() + offset, values);
   apply_operation(operation, type_, front_.data() + offset, values);
-  if (back_) std::memcpy(back_->data() + offset, front_.data() + offset, values.size());
+  // What lands under an open view is taken back.
+  if (back_ && !is_updating())
+    std::memcpy(back_->data() + offset, front_.data() + offset, values.size());
 }
 
 const Chain& Tile::snapshot(Allocator& allocator, Purpose purpose) {

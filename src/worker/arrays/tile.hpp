@@ -25,6 +25,9 @@ class Tile {
   const std::vector<Box3>& written() const { return written_; }
   bool is_updating() const { return has_writable_view() && in_place_; }
   void commit();
+  // A buffer with the values of the last boundary, whatever open views have changed since. If those
+  // update, it must have remembered the moment before. Throws UsageError.
+  const std::byte* committed();
 
   // From now until forget(), it can make a snapshot of front() as it is at this moment.
   std::size_t remember();
@@ -123,9 +126,11 @@ class Tile {
   std::optional<SparseMemory> back_;
   std::span<std::byte> room_for_back_;  // if the front is in shared memory
   bool dense_ = false;
-  std::vector<Box3> stale_;        // where the back buffer is behind the front
-  std::vector<Box3> written_;      // what open views may change
-  bool in_place_ = false;          // open views write to the front
+  std::vector<Box3> stale_;                   // where the back buffer is behind the front
+  std::vector<Box3> written_;                 // what open views may change
+  bool in_place_ = false;                     // open views write to the front
+  std::optional<std::size_t> before_update_;  // that moment, if it is remembered
+  bool back_is_committed_ = false;            // during an update
   bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
   std::optional<Point3> stray_;    // that a later view would have hidden
   TileHistory history_;            // of the front

@@ -86,7 +86,10 @@ void FieldWrites::land(const WriteHeader& header, BlobReader& parcel) {
   Field& field = fields_[id_of_field(header.target)];
   field.copy.note_change({header.offset, header.size});
   const auto [cells, is_new] = cells_.try_emplace(header.target);
-  if (is_new) cells->second = field.grid->holder->held_cells(field.number);
+  if (is_new) {
+    field.grid->holder->will_land_writes(field.number);
+    cells->second = field.grid->holder->held_cells(field.number);
+  }
   const std::size_t unit = header.operation == Operation::kPut ? 1 : field.element.size;
   for_each_run(cells->second, field.element.size, {header.offset, header.size},
                [&](std::span<std::byte> row) {
@@ -100,6 +103,10 @@ void FieldWrites::save(Snapshot& state, Allocator& allocator) const {
   if (waiting_.empty() && announced_.empty()) return;
   store_string(state[space_id(ControlSpace::kFieldWrites)],
                encode(std::pair(waiting_, announced_)).header, allocator);
+}
+
+bool FieldWrites::wait_in(const Snapshot& state) {
+  return state.contains(space_id(ControlSpace::kFieldWrites));
 }
 
 void FieldWrites::restore(const Snapshot& state) {

@@ -23,6 +23,7 @@ class FieldWrites {
 
   void save(Snapshot& state, Allocator& allocator) const;
   void restore(const Snapshot& state);
+  static bool wait_in(const Snapshot& state);
 
  private:
   void add(core::ArrayId id, Operation operation, const Point3& first, Bytes values);

@@ -29,11 +29,6 @@ std::vector<Owner> owners_in(std::string_view bytes) {
   return owners;
 }
 
-bool is_read(const Field& field, core::ReadKinds kinds) {
-  return field.grid != nullptr && field.grid->holder != nullptr &&
-         (kinds & core::read_kind(field.element.type, field.dimensions)) != 0;
-}
-
 [[noreturn]] void refuse_range(const Field& field, const std::string& cells) {
   throw UsageError(fmt::format("{} is out of range for field '{}', which holds {}", cells,
                                field.name, describe(field.bounds, field.dimensions)));
@@ -114,7 +109,13 @@ Field& Fields::accessible(core::ArrayId id) {
     throw refuse(", since its stencil is closed. Use own(), or declare it with Access::kOpen");
   if (are_shut_)
     throw refuse(" in a job that a release before 0.4.0 began. Use own(), or start the job anew");
-  if (is_advancing_) throw refuse(" during an advance(). Do that between two advances");
+  if (is_loading() && field.grid->holder.get() == loading_) {
+    throw refuse(
+        " by a constant of its own stencil, which is loaded again whenever cells move. Load the "
+        "constant from an array");
+  }
+  if (advancing_ != nullptr && !is_loading())
+    throw refuse(" during an advance(). Do that between two advances");
   if (!field.grid->is_live()) throw refuse(", since its stencil has been destroyed");
   return field;
 }
@@ -123,6 +124,7 @@ void Fields::keep_before_change(core::ArrayId id) {
   Field& field = (*this)[id];
   if (field.grid == nullptr || are_shut_) return;
   const std::scoped_lock lock(copying_);
+  field.has_open_view = true;
   field.copy.note_change();
   const std::size_t bytes = field.grid->owners.box_of(self_).size() * field.element.size;
   if (bytes == 0 || !field.before_change.empty()) return;
@@ -130,6 +132,16 @@ void Fields::keep_before_change(core::ArrayId id) {
   field.before_change.reserve(bytes);
   for_each_run(cells, field.element.size, {0, bytes},
                [&](Bytes row) { field.before_change += chars_in(row); });
+}
+
+void Fields::end_views() {
+  for (Field& field : fields_) field.has_open_view = false;
+}
+
+void Fields::note_wait() {
+  for (const FieldGrid& grid : grids_) {
+    if (grid.is_live()) grid.holder->note_wait();
+  }
 }
 
 bool Fields::have_all_owners() const {
@@ -172,6 +184,10 @@ void Fields::pass_boundary() {
     if (!grid.is_live()) grid = {};
     grid.has_passed_boundary = true;
   }
+  for (std::size_t number = 0; number < fields_.size(); ++number) {
+    const Field& field = fields_[number];
+    if (field.has_open_view && field.grid->is_live()) keep_before_change(id_of_field(number));
+  }
 }
 
 void Fields::note_fence() {
@@ -183,23 +199,18 @@ void Fields::note_all_changed() {
   for (Field& field : fields_) field.copy.note_change();
 }
 
-std::pair<std::uint64_t, std::uint64_t> Fields::bytes_to_publish(core::ReadKinds kinds) const {
-  std::uint64_t all = 0;
-  std::uint64_t changed = 0;
-  for (const Field& field : fields_) {
-    if (!can_be_read() || !is_read(field, kinds)) continue;
-    const Box3 box = field.grid->holder->held_box();
-    all += std::max<std::uint64_t>(box.size() * field.element.size, field.before_change.size());
-    if (!field.copy.is_of(box)) changed += box.size() * field.element.size;
-  }
-  return {all, changed};
+bool Fields::can_be_read(const Field& field, core::ReadKinds kinds) const {
+  if (are_shut_ || field.grid == nullptr || field.grid->holder == nullptr) return false;
+  if (is_between_fences_ && (!has_constants_ || field.grid->holder.get() == advancing_))
+    return false;
+  return (kinds & core::read_kind(field.element.type, field.dimensions)) != 0;
 }
 
 void Fields::publish(core::ReadKinds kinds, Values values, Versions& versions,
                      Allocator& allocator) {
   for (std::size_t number = 0; number < fields_.size(); ++number) {
     Field& field = fields_[number];
-    if (!is_read(field, kinds)) continue;
+    if (!can_be_read(field, kinds)) continue;
     core::FieldHolder& holder = *field.grid->holder;
     const bool is_present = values == Values::kPresent;
     if ((is_present ? holder.held_box() : field.grid->owners.box_of(self_)).empty()) continue;

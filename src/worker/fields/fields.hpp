@@ -44,6 +44,7 @@ struct Field {
   Box3 bounds;
   std::string before_change;  // this worker's box at the boundary, if it has changed since
   FieldCopy copy;
+  bool has_open_view = false;  // through which the program may change it at any time
 
   // These throw UsageError unless the cells are in bounds, and have that many bytes.
   std::vector<Point3> checked(std::span<const Index> indices, std::size_t bytes) const;
@@ -63,9 +64,17 @@ class Fields {
   // If so, each boundary of the job outside an advance waits for all workers.
   bool are_open() const { return !grids_.empty() && !are_shut_; }
   void shut() { are_shut_ = true; }  // for a job of 0.3.0 or before, whose rounds must stay
-  void set_advancing(bool is_advancing) { is_advancing_ = is_advancing; }
+  void set_advancing(const core::FieldHolder* holder) { advancing_ = holder; }
+
+  // The `load` of a constant may read other stencils' fields, also during an advance.
+  void note_constant() { has_constants_ = true; }
+  bool has_constants() const { return has_constants_; }
+  void set_loading(const core::FieldHolder* holder) { loading_ = holder; }
+  bool is_loading() const { return loading_ != nullptr; }
 
   void keep_before_change(core::ArrayId id);  // any thread may call this
+  void end_views();
+  void note_wait();
 
   // At such a boundary, in this order.
   bool have_all_owners() const;
@@ -74,26 +83,27 @@ class Fields {
   void take_announcements(const Collectives& total);
   void pass_boundary();
 
-  // An advance of an open stencil lies between two of these, and nobody reads during it.
+  // An advance of an open stencil lies between two of these, and nobody reads it meanwhile.
   void note_fence();
   void note_all_changed();
 
-  // Of the fields that a round of the job would publish: all their bytes, and those not yet copied.
-  std::pair<std::uint64_t, std::uint64_t> bytes_to_publish(core::ReadKinds kinds) const;
   enum class Values : bool { kOfLastBoundary, kPresent };
   void publish(core::ReadKinds kinds, Values values, Versions& versions, Allocator& allocator);
-  bool can_be_read() const { return are_open() && !is_between_fences_; }
 
   void save(Snapshot& state, Allocator& allocator) const;
   void restore(const Snapshot& state);
 
  private:
+  bool can_be_read(const Field& field, core::ReadKinds kinds) const;
+
   Rank self_;
   std::deque<FieldGrid> grids_;
   std::deque<Field> fields_;
   bool is_between_fences_ = false;
   bool are_shut_ = false;
-  bool is_advancing_ = false;
+  bool has_constants_ = false;
+  const core::FieldHolder* advancing_ = nullptr;
+  const core::FieldHolder* loading_ = nullptr;
   std::mutex copying_;
 };
 

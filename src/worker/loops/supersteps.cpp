@@ -75,7 +75,7 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
         {frame.count, frame.number, static_cast<Index>(frame.loops_opened), frame.site});
   }
   predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
-  boundaries_.take_over(std::move(saved_control_.boundaries));
+  boundaries_.take_over(std::move(saved_control_.boundaries), saved_state_);
   inherited_state_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
   for (const std::uint64_t denied : names_denied_) loops_.journal().record(denied, {});
   predecessor_ = std::move(predecessor);
@@ -242,6 +242,19 @@ void Supersteps::fence(const LoopFrame& frame) {
   claim_ = "at one end of the advance at " + frame.site;
   boundaries_.fields().note_fence();
   boundaries_.pass(kJobLevel, sign_claim(), {});
+}
+
+void Supersteps::pass_empty_advance() {
+  footprint_.end_before_boundary();
+  claim_ = "in an advance of no steps";
+  boundaries_.pass(kJobLevel, sign_claim(), {});
+}
+
+void Supersteps::publish_withheld() {
+  if (!boundaries_.has_withheld_arrays()) return;
+  footprint_.end_before_boundary();
+  claim_ = "declaring a stencil's constant";
+  boundaries_.publish_again(sign_claim());
 }
 
 void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {

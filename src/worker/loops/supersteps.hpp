@@ -27,7 +27,9 @@ class Supersteps {
   void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
-  void fence(const LoopFrame& frame);      // one more boundary of the job
+  void fence(const LoopFrame& frame);  // one more boundary of the job
+  void pass_empty_advance();
+  void publish_withheld();  // in one more round of the job, if its last one withheld an array
   void skip_wait(const LoopFrame& frame);  // on the way back in
   bool has_refused_child() const { return file_guard_ && file_guard_->has_refused_child(); }
   StandIns& stand_ins() { return stand_ins_; }

@@ -99,6 +99,11 @@ void Boundaries::pass_last(const std::string& doing) {
   receive(kJobLevel, doing);
 }
 
+void Boundaries::publish_again(const std::string& doing) {
+  further_round(kJobLevel, doing, {}, {}, nullptr);
+  on_demand_.show(position()[kJobLevel].passed, false);
+}
+
 // Each cell travels at the level between its two owners, so only those that change pods are logged.
 void Boundaries::relayout(Level level, const std::string& doing,
                           std::span<const Relayout> changes) {
@@ -358,9 +363,10 @@ void Boundaries::publish(RoundCarrier::Part& part, FrozenTiles* frozen) {
   const Level level = part.level;
   published_kinds_[index(level)] = read_kinds_;
   if (level == kJobLevel) {
-    part.withheld_bytes = on_demand_.plan_round(splits_job_ || frozen != nullptr);
+    part.withheld_bytes =
+        on_demand_.plan_round(splits_job_ || frozen != nullptr || fields_.has_constants());
     using enum Fields::Values;
-    if (part.withheld_bytes == 0 && fields_.can_be_read()) {
+    if (publishes_fields()) {
       fields_.publish(read_kinds_, serves_fields(level) ? kPresent : kOfLastBoundary,
                       part.publication, agent_.prefaulted_memory());
     }
@@ -438,12 +444,12 @@ const Boundaries::Control& Boundaries::save(Snapshot& state) {
   return control_;
 }
 
-void Boundaries::take_over(Control control) {
+void Boundaries::take_over(Control control, const Snapshot& state) {
   control_.position = std::move(control.position);
   note_arrival(position());
   for (const Level level : agent_.shape().levels()) {
     Batch waiting = control.outbox.take(level);
-    if (split(level) || !waiting.records.empty()) {
+    if (split(level) || !waiting.records.empty() || FieldWrites::wait_in(state)) {
       throw UsageError("cannot take over a save that has writes or messages on their way");
     }
     for (Line& line : waiting.lines) control_.outbox.print(std::move(line));

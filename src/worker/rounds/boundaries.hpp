@@ -36,6 +36,7 @@ class Boundaries {
               const Requests& requests, const Excerpt& excerpt, Views views);
   void wait(Level level, const std::string& doing, const Requests& requests);
   void pass_last(const std::string& doing);
+  void publish_again(const std::string& doing);  // a round of the job that carries nothing
   void hold_transfers(bool holds) { holds_transfers_ = holds; }
 
   // Right after pass() at that level.
@@ -52,6 +53,9 @@ class Boundaries {
   }
   // Throws UsageError if the level's last round has published no array of that kind.
   void require_published(core::ReadKinds kind, Level level, std::string_view name) const;
+  bool may_read(const SharedArray& array) const { return (read_kinds_ & array.read_kind()) != 0; }
+  bool publishes_fields() const { return on_demand_.has_partner(); }
+  bool has_withheld_arrays() const { return on_demand_.has_withheld_arrays(); }
   bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
   Publisher& publisher() { return publisher_; }
   Fields& fields() { return fields_; }
@@ -72,7 +76,7 @@ class Boundaries {
 
   const Control& save(Snapshot& state);
   void restore(Control control, Snapshot& state);
-  void take_over(Control control);  // only its position and its lines
+  void take_over(Control control, const Snapshot& state);  // only its position and its lines
 
  private:
   // What a level keeps between sending a round and passing it.

@@ -8,10 +8,6 @@
 namespace polder::worker {
 namespace {
 
-constexpr std::uint64_t kAlwaysPublishedBytes = std::uint64_t{128} << 10;
-constexpr std::uint64_t kMostPublishedBytes = std::uint64_t{16} << 20;
-constexpr Duration kTimeForAByte = 4 * kTimeWorthAByte;  // more, since the whole job waits
-
 // Beyond this product of spans and changes, it is cheaper to make the whole tile as it was.
 constexpr std::uint64_t kMostSearched = std::uint64_t{1} << 20;
 
@@ -41,19 +37,10 @@ bool OnDemand::has_partner() const {
 }
 
 std::uint64_t OnDemand::plan_round(bool must_publish) {
-  const auto [all, changed] = fields_.bytes_to_publish(kinds_);
-  std::uint64_t of_arrays = 0;
-  for (SharedArray* const array : arrays()) of_arrays += 1 + array->tile().history().dirty_bytes();
-  will_withhold_ = of_arrays > 0 && !must_publish;
-  if (will_withhold_) return changed + of_arrays;
-  if (all == 0 || of_arrays > 0) return 0;
-  if (has_partner() && changed <= kAlwaysPublishedBytes) return 0;
-  const Time now = agent_.coarse_clock();
-  const Time paid = std::max(paid_until_, now - kTimeForAByte * std::int64_t{kMostPublishedBytes}) +
-                    kTimeForAByte * static_cast<std::int64_t>(changed);
-  will_withhold_ = !has_partner() || paid > now;
-  if (!will_withhold_) paid_until_ = paid;
-  return will_withhold_ ? std::max<std::uint64_t>(changed, 1) : 0;
+  std::uint64_t bytes = 0;
+  for (SharedArray* const array : arrays()) bytes += 1 + array->tile().history().dirty_bytes();
+  will_withhold_ = bytes > 0 && !must_publish;
+  return will_withhold_ ? bytes : 0;
 }
 
 void OnDemand::withdraw() {
@@ -82,7 +69,7 @@ void OnDemand::publish_late() {
   if (is_withdrawn_ || !shown_.is_withheld || std::exchange(has_published_late_, true)) return;
   from_worker::Reveal late{.round = shown_.round, .is_late = true};
   for (SharedArray* const array : arrays()) late.versions[space_of(array->id())] = {freeze(*array)};
-  if (has_partner())
+  if (has_partner())  // the round of a save of 0.4.0 may have withheld fields too
     fields_.publish(kinds_, Fields::Values::kOfLastBoundary, late.versions, agent_.allocator());
   if (!late.versions.empty()) agent_.send(std::move(late));
 }

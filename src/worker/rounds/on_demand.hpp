@@ -1,9 +1,9 @@
-// Serves other pods' reads of fields, and of arrays that are open on demand.
+// Serves reads of what a round of the job has not published, from this worker's own memory,
+// whenever it waits for its agent. No replay can count on that, so readers keep what they get as
+// observed values. See journal/reads-on-demand.md.
 //
-// A round of the job publishes those cells only if that costs little. Otherwise it *withholds*
-// them. This worker then answers from its own memory whenever it waits for its agent, and publishes
-// them *late* if the superstep proves to be long. No replay can count on either, so readers keep
-// what they get as observed values. See journal/reads-on-demand.md.
+// A round *withholds* the arrays that are open on demand, and this publishes them *late* if the
+// superstep proves to be long. Fields are published only where another pod may outlast this one.
 #pragma once
 
 #include "worker/arrays/catalog.hpp"
@@ -24,6 +24,9 @@ class OnDemand {
 
   void publish_late();  // before cells change in a way that they do not remember
 
+  bool has_withheld_arrays() const { return shown_.is_withheld && !arrays().empty(); }
+  bool has_partner() const;  // that answers other pods in this worker's place
+
   void save(Snapshot& state) const;
   void restore(const Snapshot& state);
 
@@ -36,7 +39,6 @@ class OnDemand {
   };
 
   std::vector<SharedArray*> arrays() const;
-  bool has_partner() const;
   void answer_waiting();
   Blob cells_for(const to_worker::Demand& demand);
   const Chain& freeze(SharedArray& array);
@@ -51,7 +53,6 @@ class OnDemand {
   bool has_published_late_ = false;
   std::map<core::ArrayId, Chain> frozen_;   // arrays whose tiles no longer remember the round
   std::vector<to_worker::Demand> waiting_;  // of readers that were through a boundary sooner
-  Time paid_until_;                         // for what rounds have published
 };
 
 }  // namespace polder::worker

@@ -58,5 +58,7 @@ with polder.Job() as job:
     many = 5_000 if reach == "scratch" else 200_000
     report("superstep", plain, many)
     report("superstep-that-may-return", returning, many)
-    report("superstep-with-an-inner-loop", nested, many // 4)
+    report(
+        "superstep-with-an-inner-loop", nested, 10 if reach in ("array", "objects") else many // 4
+    )
     report("outermost-loop", outermost, 1000 if reach == "nothing" else 10)

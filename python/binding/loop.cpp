@@ -24,6 +24,8 @@ class Loop {
         make_step_(std::move(make_step)),
         guard_(std::move(guard)) {}
 
+  py::object guard() const { return guard_; }
+
   // Null at the end.
   py::object next() {
     const bool opens = !std::exchange(opened_, true);
@@ -117,7 +119,8 @@ void set_loop_slots(PyHeapTypeObject* heap_type) {
 void bind_loop(py::module_& module) {
   py::class_<Loop>(module, "Loop", py::custom_type_setup(set_loop_slots))
       .def(py::init<Worker&, int, Index, std::string, std::uint32_t, py::function, py::object>(),
-           py::keep_alive<1, 2>());
+           py::keep_alive<1, 2>())
+      .def_property_readonly("guard", &Loop::guard);
 }
 
 }  // namespace polder::python

@@ -3,10 +3,12 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "holding.hpp"
 #include "loop.hpp"
 #include "polder/binding.hpp"
 #include "polder/error.hpp"
 #include "polder/zarr.hpp"
+#include "sets.hpp"
 #include "stencil.hpp"
 #include "values.hpp"
 #include "worker.hpp"
@@ -25,7 +27,7 @@ using Points = py::array_t<Index, py::array::c_style>;
 std::string describe(const py::dtype& dtype) {
   if (const py::object base = dtype.attr("base"); !base.is(dtype))
     return describe(base) + std::string(py::str(dtype.attr("shape")));
-  if (!dtype.has_fields()) return py::str(dtype.attr("str"));
+  if (!has_fields(dtype)) return py::str(dtype.attr("str"));
   std::string text = "{";
   for (const py::handle name : dtype.attr("names")) {
     const py::tuple field = dtype.attr("fields")[name];
@@ -241,7 +243,7 @@ void bind_states(py::class_<Worker>& type) {
   type.def("receive", [](Worker& self, std::uint64_t step, std::uint32_t mailbox) {
     py::list runs;
     for (const core::Packet& packet : self.core().receive(StepId{step}, MailboxId{mailbox})) {
-      py::array bytes = py::array_t<std::uint8_t>(static_cast<py::ssize_t>(packet.bytes()));
+      py::array bytes = py::array_t<std::uint8_t>({packet.bytes()}, {1});
       packet.copy_to(room_in(bytes).data());
       runs.append(py::make_tuple(packet.rank, bytes));
     }
@@ -283,6 +285,9 @@ PYBIND11_MODULE(_core, module) {
   bind_stencil(module);
   bind_loop(module);
   bind_survey(module);
+  module.def("put_set", put_set);
+  module.def("variables_of", variables_of);
+  module.def("is_old_save_accepted", core::is_old_save_accepted);
 }
 
 }  // namespace polder::python

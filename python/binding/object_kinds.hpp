@@ -1,4 +1,4 @@
-// How a Survey treats each type of object. polder/objects.py decides, and this remembers.
+// How a Survey treats each type of object. polder/kinds.py decides, and this remembers.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -6,21 +6,23 @@
 #include <unordered_map>
 #include <utility>
 
+#include "holding.hpp"
+
 namespace polder::python {
 
 namespace py = pybind11;
 
-// As in polder/objects.py.
+// As in polder/kinds.py. An object's attributes and slots come on top.
 enum class Kind : std::uint8_t {
   kValue,     // never changes, and one is as good as its copy
   kOpaque,    // has an identity, and no state that is saved
-  kPlain,     // attributes, and the items of a list, a tuple, a dict or a cell
+  kPlain,     // the items of a list, a tuple, a dict, a set or a cell, if it is one
   kArray,     // of NumPy
-  kAsked,     // attributes, and the items that parts_of() gives
+  kAsked,     // the items that parts_of() gives
   kSampled,   // the same, but it is asked only when its own bytes have changed
-  kFile,      // the same, or opaque if it is closed or written
+  kFile,      // the same as kAsked, or its own bytes if it cannot tell its place
   kIterator,  // its own bytes, and whatever it refers to
-  kPickled,   // what parts_of() gives alone
+  kPickled,   // the same as kAsked, and slow
   kFunction,
   kClass,
   kModule,
@@ -34,6 +36,9 @@ class ObjectKinds {
     Kind kind = Kind::kValue;
     py::object home;     // the names of the module that defines it, if that is the program's
     py::object unsaved;  // a set of attributes' names, or None
+    py::dict slots;      // each name with its descriptor
+    bool has_attributes = false;
+    bool is_held_weakly = false;
   };
 
   const Type& type(PyTypeObject* type) {
@@ -43,11 +48,18 @@ class ObjectKinds {
   }
   Kind of(py::handle object) { return type(Py_TYPE(object.ptr())).kind; }
 
+  // The object, or its token.
+  py::object hold(py::handle object) {
+    return type(Py_TYPE(object.ptr())).is_held_weakly ? token_for(object)
+                                                      : py::reinterpret_borrow<py::object>(object);
+  }
+
   // Of a module with these names: whether it is the program's own, and whether its frames count.
   bool is_programs(py::handle names) { return module(names).is_programs; }
   bool has_variables(py::handle names) { return module(names).has_variables; }
 
   py::object call(const char* function, py::handle object) { return rules_.attr(function)(object); }
+  py::object ask(const char* function, py::handle object) { return states_.attr(function)(object); }
   const py::tuple& hidden_roots() const { return hidden_roots_; }
 
   // The names of each, whether or not a variable leads to it.
@@ -69,7 +81,13 @@ class ObjectKinds {
     if (const auto known = types_.find(type); known != types_.end()) return known->second;
     const auto held = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(type));
     const auto kind = static_cast<Kind>(call("kind_of", held).cast<int>());
-    return types_[type] = {held, kind, call("home_of", held), call("unsaved_in", held)};
+    return types_[type] = {held,
+                           kind,
+                           call("home_of", held),
+                           call("unsaved_in", held),
+                           call("slots_of", held),
+                           call("has_attributes", held).cast<bool>(),
+                           call("is_held_weakly", held).cast<bool>()};
   }
 
   const Module& module(py::handle names) {
@@ -80,7 +98,8 @@ class ObjectKinds {
                                     call("has_variables", names).cast<bool>()};
   }
 
-  py::module_ rules_ = py::module_::import("polder.objects");
+  py::module_ rules_ = py::module_::import("polder.kinds");
+  py::module_ states_ = py::module_::import("polder.objects");
   py::tuple hidden_roots_ = rules_.attr("HIDDEN_ROOTS");
   py::tuple programs_modules_;
   Py_ssize_t imported_ = 0;  // modules of any kind, when those were listed

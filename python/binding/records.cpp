@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "dtypes.hpp"
+
 namespace polder::python {
 namespace {
 
@@ -29,7 +31,7 @@ void detach_records(py::handle object, const Holds& holds) {
   if (PyObject_TypeCheck(object.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) != 0) {
     Record& record = *reinterpret_cast<Record*>(object.ptr());
     if (record.base == nullptr || !holds(record.bytes)) return;
-    py::bytearray copy(record.bytes, py::reinterpret_borrow<py::dtype>(record.dtype).itemsize());
+    py::bytearray copy(record.bytes, size_of(py::reinterpret_borrow<py::dtype>(record.dtype)));
     record.bytes = PyByteArray_AsString(copy.ptr());
     Py_DECREF(std::exchange(record.base, copy.release().ptr()));
   } else if (PyObject_IS_GC(object.ptr()) != 0 && PyObject_GC_IsTracked(object.ptr()) == 0) {

@@ -75,10 +75,10 @@ py::array Slice::view(std::size_t field, std::span<std::byte* const> buffers, co
   std::vector<py::ssize_t> strides;
   for (std::size_t d = 3 - form_.dimensions; d < 3; ++d) {
     shape.push_back(box.empty() ? 0 : box.extent(d));
-    strides.push_back(all_strides.at(d) * dtype.itemsize());
+    strides.push_back(all_strides.at(d) * size_of(dtype));
   }
   std::byte* const cells = buffers[use_ == Use::kLoad ? 0 : field];  // a load gets no others
-  std::byte* const first = box.empty() ? nullptr : cells + at.offset(box.begin) * dtype.itemsize();
+  std::byte* const first = box.empty() ? nullptr : cells + at.offset(box.begin) * size_of(dtype);
   return views_.wrap(dtype, std::move(shape), std::move(strides), first, writable);
 }
 

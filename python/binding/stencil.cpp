@@ -50,7 +50,7 @@ class Stencil {
   std::size_t add_network(std::string name, const py::dtype& dtype,
                           const std::vector<Indices>& cells,
                           const std::vector<std::tuple<std::size_t, std::size_t, Index>>& links) {
-    core::NetworkSpec spec{std::move(name), static_cast<std::size_t>(dtype.itemsize())};
+    core::NetworkSpec spec{std::move(name), static_cast<std::size_t>(size_of(dtype))};
     for (const Indices& cell : cells) {
       if (cell.size() != form_.dimensions)
         throw py::value_error("a node's cell needs an index for each dimension");
@@ -73,7 +73,7 @@ class Stencil {
 
   void advance(Index steps, const py::function& kernel, const Rule& rests, const Rule& prepare,
                const Rule& watches, const Rule& watch, const Rule& settle, const std::string& file,
-               std::uint32_t line) {
+               std::uint32_t line, const py::object& guard) {
     core::RawRules rules{.kernel = with_slice(kernel, Use::kKernel), .has_checked_views = true};
     if (rests) rules.rests = with_slice(*rests, Use::kRests);
     if (watch) rules.watch = with_slice(*watch, Use::kWatch);
@@ -100,13 +100,13 @@ class Stencil {
       };
     }
     worker_.end_left_loops();
-    worker_.variables.note_inner_loop();
     worker_.retire_own_slices();
-    {
-      const py::gil_scoped_release unlock;
-      core_->advance(steps, rules, {file, line});
-    }
-    worker_.retire_views();
+    if (!worker_.views.retire_all()) worker_.refuse_survivor();
+    worker_.variables.run_callbacks({file, line}, guard, core::is_on_way_back_in(worker_.core()),
+                                    [&] {
+                                      const py::gil_scoped_release unlock;
+                                      core_->advance(steps, rules, {file, line});
+                                    });
   }
 
   void keep(std::uint64_t step) { core_->keep(core::StepId{step}); }

@@ -9,6 +9,9 @@
 #include <cstring>
 #include <utility>
 
+#include "dtypes.hpp"
+#include "sets.hpp"
+
 namespace polder::python {
 namespace {
 
@@ -33,6 +36,7 @@ std::uint64_t digest_of_body(py::handle object) {
 // Which names of a dict a survey reads.
 enum class Names : std::uint8_t {
   kAll,
+  kTexts,
   kAttributes,  // all but those with `__` in front, which are the interpreter's
   kVariables,   // all but those with `_` in front
 };
@@ -40,6 +44,7 @@ enum class Names : std::uint8_t {
 bool is_among(Names names, PyObject* name) {
   if (names == Names::kAll) return true;
   if (!PyUnicode_Check(name)) return false;
+  if (names == Names::kTexts) return true;
   const auto has_underscore = [&](Py_ssize_t at) {
     return at < PyUnicode_GET_LENGTH(name) && PyUnicode_READ_CHAR(name, at) == '_';
   };
@@ -47,7 +52,15 @@ bool is_among(Names names, PyObject* name) {
 }
 
 std::size_t first_slot(py::handle object, std::size_t slots) {
-  return (reinterpret_cast<std::uintptr_t>(object.ptr()) * 0x9e3779b97f4a7c15 >> 32) & (slots - 1);
+  return (reinterpret_cast<std::uintptr_t>(address_of(object)) * 0x9e3779b97f4a7c15 >> 32) &
+         (slots - 1);
+}
+
+bool is_read_only(const Survey::Entry& entry) {
+  return entry.kind == Kind::kArray && entry.bytes > 0 && entry.items.all().empty() &&
+         entry.attributes.all().empty() &&
+         !py::reinterpret_borrow<py::array>(entry.object).writeable() &&
+         !py::tuple(entry.form)[3].cast<bool>();
 }
 
 }  // namespace
@@ -62,11 +75,15 @@ struct Parts::Store {
   std::vector<std::uint32_t> followed;
 };
 
-Parts::Parts(std::span<PyObject* const> now, const Parts* before, ObjectKinds& kinds) {
+Parts::Parts(std::span<PyObject* const> now, const Parts* before, ObjectKinds& kinds,
+             bool may_be_temporary) {
+  const auto is_same = [](PyObject* kept, PyObject* part) {
+    return kept == part || resolved(kept) == part;
+  };
   if (now.empty()) return;
   if (before != nullptr && before->store_ && before->count_ <= now.size() &&
       (before->count_ == now.size() || before->count_ == before->store_->all.size()) &&
-      std::ranges::equal(before->all(), now.first(before->count_))) {
+      std::ranges::equal(before->all(), now.first(before->count_), is_same)) {
     *this = *before;
     if (count_ == now.size()) return;
   } else {
@@ -76,7 +93,10 @@ Parts::Parts(std::span<PyObject* const> now, const Parts* before, ObjectKinds& k
   // All are held before kinds.of() runs Python, during which another thread may change their owner.
   for (PyObject* part : now.subspan(count_)) store_->all.push_back(Py_NewRef(part));
   for (; count_ < store_->all.size(); ++count_) {
-    if (kinds.of(store_->all[count_]) != Kind::kValue) store_->followed.push_back(count_);
+    PyObject*& part = store_->all[count_];
+    if (kinds.of(part) == Kind::kValue) continue;
+    store_->followed.push_back(count_);
+    if (!may_be_temporary) Py_DecRef(std::exchange(part, kinds.hold(part).release().ptr()));
   }
   followed_ = store_->followed.size();
 }
@@ -101,7 +121,9 @@ bool Parts::operator==(const Parts& other) const {
 
 // What a sampled object was asked for says more than its bytes, which count its uses too.
 bool Survey::Entry::is_like(const Entry& other) const {
-  if (!(items == other.items && attributes == other.attributes && has_form_of(other))) return false;
+  if (!(items == other.items && attributes == other.attributes && has_form_of(other) &&
+        type.is(other.type)))
+    return false;
   const bool has_told = kind == Kind::kSampled ||
                         (kind == Kind::kFile && std::ranges::count(items.all(), Py_None) == 0);
   return has_told || digest == other.digest;
@@ -113,8 +135,8 @@ bool Survey::Entry::has_form_of(const Entry& other) const {
 
 class Survey::Walker {
  public:
-  Walker(Survey& survey, ObjectKinds& kinds, const Survey* last)
-      : survey_(survey), kinds_(kinds), last_(last) {
+  Walker(Survey& survey, ObjectKinds& kinds, const Survey* last, bool trusts_only_read_only)
+      : survey_(survey), kinds_(kinds), last_(last), trusts_only_read_only_(trusts_only_read_only) {
     const std::size_t expected =
         last != nullptr ? std::min<std::size_t>(last->entries.size(), 100) : 0;
     survey.entries.reserve(expected + 8);
@@ -132,14 +154,18 @@ class Survey::Walker {
     for (auto frame = stack.rbegin(); frame != stack.rend(); ++frame) add_frame(*frame);
   }
 
-  void add(py::handle object, std::size_t finder, std::optional<Kind> kind = {}) {
+  void add(py::handle kept, std::size_t finder, std::optional<Kind> kind = {}) {
+    const py::object object = held(resolved(kept));
     std::vector<std::uint32_t>& table = survey_.table_;
     std::uint32_t& slot = slot_of(object);
     if (slot != 0) return;
     const Entry* trusted = survey_.full_ ? survey_.full_->find_own(object) : nullptr;
-    if (trusted != nullptr && trusted->rests) return;
-    survey_.entries.push_back(
-        {.object = held(object), .kind = kind ? *kind : kinds_.of(object), .finder = finder});
+    if (trusted != nullptr && trusted->rests && (!trusts_only_read_only_ || is_read_only(*trusted)))
+      return;
+    survey_.entries.push_back({.object = kinds_.hold(object),
+                               .type = py::type::of(object),
+                               .kind = kind ? *kind : kinds_.of(object),
+                               .finder = finder});
     slot = survey_.entries.size();
     if (2 * survey_.entries.size() < table.size()) return;
     table.assign(4 * table.size(), 0);
@@ -151,16 +177,17 @@ class Survey::Walker {
     for (; done_ < survey_.entries.size(); ++done_) {
       Entry& entry = survey_.entries[done_];
       before_ = last_ != nullptr ? last_->find(entry.object) : nullptr;
-      read(entry);
+      read(entry, held(resolved(entry.object)));
       if (before_ != nullptr && entry.bytes > 0 && entry.digest == before_->digest &&
           entry.form.is(before_->form))
         entry.content = before_->content;
       const bool leads_to_names = entry.kind == Kind::kFunction || entry.kind == Kind::kClass ||
                                   entry.kind == Kind::kModule;
-      PyTypeObject* const type = Py_TYPE(entry.object.ptr());
+      PyTypeObject* const type = reinterpret_cast<PyTypeObject*>(entry.type.ptr());
       const Parts items = entry.items;  // `entry` may move
       const Parts attributes = entry.attributes;
-      if (leads_to_names && !items.all().empty()) add(items.all()[0], done_ + 1, Kind::kNames);
+      if (leads_to_names && !items.all().empty() && items.all()[0] != Py_None)
+        add(items.all()[0], done_ + 1, Kind::kNames);
       follow(items, done_ + 1);
       follow(attributes, done_ + 1);
       if (!kinds_.type(type).home.is_none()) add(as_object(type), done_ + 1);
@@ -171,7 +198,7 @@ class Survey::Walker {
   std::uint32_t& slot_of(py::handle object) {
     std::vector<std::uint32_t>& table = survey_.table_;
     std::size_t at = first_slot(object, table.size());
-    while (table[at] != 0 && !survey_.entries[table[at] - 1].object.is(object))
+    while (table[at] != 0 && resolved(survey_.entries[table[at] - 1].object) != resolved(object))
       at = (at + 1) & (table.size() - 1);
     return table[at];
   }
@@ -182,7 +209,6 @@ class Survey::Walker {
 
   void add_frame(const py::object& frame) {
     static const py::handle kGlobals = PyUnicode_InternFromString("f_globals");
-    static const py::handle kLocals = PyUnicode_InternFromString("f_locals");
     const py::object names = frame.attr(kGlobals);
     if (!kinds_.has_variables(names)) return;
     const std::size_t depth = survey_.frames.size();
@@ -194,14 +220,19 @@ class Survey::Walker {
     const bool may_wrap = (code.co_flags & CO_GENERATOR) != 0 ||
                           PyUnicode_CompareWithASCIIString(code.co_name, "__next__") == 0;
     const py::dict locals =
-        may_wrap ? kinds_.call("wrappers_variables", frame) : frame.attr(kLocals);
+        may_wrap ? py::dict(kinds_.ask("wrappers_variables", frame)) : variables_of(frame);
     if (!locals.is(names)) read_attributes(entry, locals, Names::kVariables);
     add(names, 0, Kind::kNames);
     follow(entry.attributes, 0);
   }
 
-  void read(Entry& entry) {
-    PyObject* const object = entry.object.ptr();
+  void read(Entry& entry, const py::object& object) {
+    if (!entry.type.is(py::type::handle_of(object))) return;  // it has ended since it was found
+    read_by_kind(entry, object.ptr());
+    read_instance(entry, object.ptr());
+  }
+
+  void read_by_kind(Entry& entry, PyObject* object) {
     switch (entry.kind) {
       case Kind::kValue:
       case Kind::kOpaque:
@@ -221,28 +252,21 @@ class Survey::Walker {
       case Kind::kIterator:
         return read_iterator(entry);
       case Kind::kPickled:
-        return ask(entry);
+      case Kind::kAsked:
+        return ask(entry, object);
       case Kind::kFile:
       case Kind::kSampled:
         entry.digest = digest_of_body(object);
-        if (before_ != nullptr && before_->digest == entry.digest) {
-          entry.items = before_->items;
-        } else {
-          ask(entry);
-        }
-        if (entry.kind == Kind::kSampled) read_instance(entry);
+        if (entry.kind == Kind::kFile || before_ == nullptr || before_->digest != entry.digest)
+          return ask(entry, object);
+        entry.items = before_->items;
         return;
-      case Kind::kAsked:
-        ask(entry);
-        return read_instance(entry);
       case Kind::kPlain:
-        read_items(entry);
-        return read_instance(entry);
+        return read_items(entry, object);
     }
   }
 
-  void read_items(Entry& entry) {
-    PyObject* const object = entry.object.ptr();
+  void read_items(Entry& entry, PyObject* object) {
     if (PyList_Check(object) || PyTuple_Check(object)) {
       const auto size = static_cast<std::size_t>(PySequence_Fast_GET_SIZE(object));
       entry.items = parts({PySequence_Fast_ITEMS(object), size}, &Entry::items);
@@ -250,20 +274,38 @@ class Survey::Walker {
       entry.items = parts(pairs_of(object, Names::kAll), &Entry::items);
     } else if (PyCell_Check(object)) {
       set_items(entry, {PyCell_GET(object)});
+    } else if (PyAnySet_Check(object)) {
+      pointers_.clear();
+      const std::vector<Py_ssize_t> layout = read_set(object, pointers_);
+      entry.items = parts(pointers_, &Entry::items);
+      const std::size_t size = std::span(layout).size_bytes();
+      set_form(entry, XXH3_64bits(layout.data(), size),
+               [&] { return py::bytes(reinterpret_cast<const char*>(layout.data()), size); });
     }
   }
 
-  void ask(Entry& entry) {
-    const py::tuple answer = kinds_.call("parts_of", entry.object);
-    entry.items = parts({PySequence_Fast_ITEMS(answer.ptr()), answer.size()}, &Entry::items);
+  void ask(Entry& entry, py::handle object) {
+    const py::tuple answer = kinds_.ask("parts_of", object);
+    entry.items = parts({PySequence_Fast_ITEMS(answer.ptr()), answer.size()}, &Entry::items,
+                        entry.kind == Kind::kPickled);
   }
 
-  void read_instance(Entry& entry) {
-    PyTypeObject* const type = Py_TYPE(entry.object.ptr());
-
-    if (type->tp_dictoffset == 0) return;
-    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)),
-                    Names::kAttributes, kinds_.type(type).unsaved);
+  void read_instance(Entry& entry, PyObject* object) {
+    const ObjectKinds::Type& type = kinds_.type(Py_TYPE(object));
+    if (!type.has_attributes) return;
+    py::dict names = Py_TYPE(object)->tp_dictoffset != 0
+                         ? py::dict(owned(PyObject_GenericGetDict(object, nullptr)))
+                         : py::dict();
+    if (Py_TYPE(object)->tp_dictoffset != 0) entry.names = names.ptr();
+    if (!type.slots.empty()) names = owned(PyDict_Copy(names.ptr()));
+    for (const auto& [name, slot] : type.slots) {
+      if (PyObject* value = Py_TYPE(slot.ptr())->tp_descr_get(slot.ptr(), object, nullptr)) {
+        names[name] = owned(value);
+      } else {
+        PyErr_Clear();  // it is empty
+      }
+    }
+    read_attributes(entry, names, Names::kTexts, type.unsaved);
   }
 
   void read_attributes(Entry& entry, py::handle dict, Names names = Names::kAttributes,
@@ -279,41 +321,61 @@ class Survey::Walker {
   }
 
   void read_function(Entry& entry, const PyFunctionObject& function) {
-    if (!kinds_.is_programs(function.func_globals)) return;
-    set_items(entry, {function.func_globals, function.func_closure, function.func_defaults,
-                      function.func_kwdefaults});
+    if (!kinds_.has_variables(function.func_globals)) return;
+    set_items(entry, {kinds_.is_programs(function.func_globals) ? function.func_globals : Py_None,
+                      function.func_closure, function.func_defaults, function.func_kwdefaults});
     if (function.func_dict != nullptr) read_attributes(entry, function.func_dict);
   }
 
-  // A view leaves its cells to its base.
+  // A view leaves its cells to their owner.
   void read_array(Entry& entry) {
     const auto array = py::reinterpret_borrow<py::array>(entry.object);
-    const py::object base = array.base();
-    if (base && py::isinstance<py::array>(base)) {
-      set_items(entry, {base.ptr()});
-    } else if (array.dtype().kind() == 'O') {
-      ask(entry);
-    } else if (array.writeable() && !(base && kinds_.call("is_outside", base).cast<bool>())) {
+    const py::object owner = owner_of(array);
+    const char kind = array.dtype().kind();
+    if (!owner.is(array)) {
+      set_items(entry, {owner.ptr()});
+    } else if (kind == 'O' || kind == 'T') {
+      ask(entry, array);
+    } else if (array.owndata() || kinds_.ask("has_cells_to_save", array).cast<bool>()) {
       const bool is_dense =
           array.owndata() || (array.flags() & (py::array::c_style | py::array::f_style)) != 0;
       const py::array dense = is_dense ? array : py::array(array.attr("copy")());
-      entry.bytes = dense.nbytes();
+      entry.bytes = bytes_in(dense);
       entry.digest = digest_of_cells(dense.data(), entry.bytes);
+      if (kind == 'V' && array.dtype().attr("hasobject").cast<bool>()) ask(entry, array);
     }
     read_form(entry, array);
-    read_instance(entry);
+  }
+
+  py::object owner_of(const py::array& array) {
+    py::object base = array.base();
+    if (!base) return array;
+    if (py::isinstance<py::array>(base) && !py::reinterpret_borrow<py::array>(base).base())
+      return base;
+    return kinds_.ask("owner_of", array);
   }
 
   void read_form(Entry& entry, const py::array& array) const {
     const py::dtype dtype = array.dtype();
-    entry.form_digest = XXH3_64bits_withSeed(array.shape(), array.ndim() * sizeof(py::ssize_t),
-                                             reinterpret_cast<std::uintptr_t>(dtype.ptr()));
-    if (before_ != nullptr && before_->form && before_->form_digest == entry.form_digest) {
-      entry.form = before_->form;
-    } else {
-      const std::vector shape(array.shape(), array.shape() + array.ndim());
-      entry.form = py::make_tuple(py::tuple(py::cast(shape)), dtype);
-    }
+    const std::size_t size = array.ndim() * sizeof(py::ssize_t);
+    const std::uint64_t seed =
+        reinterpret_cast<std::uintptr_t>(dtype.ptr()) + (array.writeable() ? 1 : 0);
+    const auto each = [&](const py::ssize_t* first) {
+      return py::tuple(py::cast(std::vector(first, first + array.ndim())));
+    };
+    set_form(entry,
+             XXH3_64bits_withSeed(array.strides(), size,
+                                  XXH3_64bits_withSeed(array.shape(), size, seed)),
+             [&] {
+               return py::make_tuple(each(array.shape()), dtype, each(array.strides()),
+                                     array.writeable());
+             });
+  }
+
+  void set_form(Entry& entry, std::uint64_t digest, const auto& make) const {
+    const bool is_as_before = before_ != nullptr && before_->form && before_->form_digest == digest;
+    entry.form = is_as_before ? before_->form : py::object(make());
+    entry.form_digest = digest;
   }
 
   // To compare with a copy is several times quicker. Any new number then does for other cells.
@@ -327,12 +389,12 @@ class Survey::Walker {
 
   void read_iterator(Entry& entry) {
     PyObject* const object = entry.object.ptr();
-    if (kinds_.call("wraps_loop", object).cast<bool>()) {
+    if (kinds_.ask("wraps_loop", object).cast<bool>()) {
       entry.kind = Kind::kOpaque;
       return;
     }
-    entry.digest = PyGen_Check(object) ? kinds_.call("place_of", object).cast<std::uint64_t>()
-                                       : digest_of_body(object);
+    const py::object place = kinds_.ask("place_of", object);
+    entry.digest = place.cast<std::uint64_t>() + (PyGen_Check(object) ? 0 : digest_of_body(object));
     pointers_.clear();
     const auto note = [](PyObject* part, void* all) {
       if (!PyFrame_Check(part)) static_cast<Pointers*>(all)->push_back(part);
@@ -359,34 +421,39 @@ class Survey::Walker {
     entry.items = parts(pointers_, &Entry::items);
   }
 
-  Parts parts(std::span<PyObject* const> now, Parts Entry::*which) {
-    return {now, before_ != nullptr ? &(before_->*which) : nullptr, kinds_};
+  Parts parts(std::span<PyObject* const> now, Parts Entry::*which, bool may_be_temporary = false) {
+    return {now, before_ != nullptr ? &(before_->*which) : nullptr, kinds_, may_be_temporary};
   }
 
   Survey& survey_;
   ObjectKinds& kinds_;
   const Survey* last_;
+  bool trusts_only_read_only_;
   const Entry* before_ = nullptr;  // of the object that is being read
   std::size_t done_ = 0;
   Pointers pointers_;
 };
 
 Survey::Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Survey> full,
-               std::span<const py::object> lively)
+               std::span<const py::object> lively, bool trusts_only_read_only)
     : full_(std::move(full)) {
-  Walker walker(*this, kinds, last);
+  Walker walker(*this, kinds, last, trusts_only_read_only);
   walker.add_frames();
   for (const py::handle names : kinds.programs_modules()) walker.add(names, 0, Kind::kNames);
   for (const py::handle root : kinds.hidden_roots()) walker.add(root, 0);
   walker.finish();
-  for (const py::object& root : lively) walker.add(root, 0, full_->find_own(root)->kind);
+  for (const py::object& root : lively) {
+    const bool lives = resolved(root) == address_of(root);
+    if (lives) walker.add(root, 0, full_->find_own(root)->kind);
+  }
   walker.finish();
 }
 
 const Survey::Entry* Survey::find_own(py::handle object) const {
   for (std::size_t at = first_slot(object, table_.size()); table_[at] != 0;
        at = (at + 1) & (table_.size() - 1)) {
-    if (entries[table_[at] - 1].object.is(object)) return &entries[table_[at] - 1];
+    if (resolved(entries[table_[at] - 1].object) == resolved(object))
+      return &entries[table_[at] - 1];
   }
   return nullptr;
 }
@@ -396,15 +463,42 @@ const Survey::Entry* Survey::find(py::handle object) const {
   return own != nullptr || !full_ ? own : full_->find_own(object);
 }
 
+std::vector<py::handle> Survey::doubtful() const {
+  std::vector<py::handle> objects;
+  if (!full_) return objects;
+  for (const py::object& object : full_->woken) {
+    if (find_own(object) == nullptr) objects.emplace_back(resolved(object));
+  }
+  return objects;
+}
+
+std::vector<std::pair<py::handle, py::handle>> Survey::shared_names() const {
+  std::unordered_map<const void*, py::handle> dicts;
+  for (const Entry& entry : entries) {
+    if (entry.kind != Kind::kNames && PyDict_Check(entry.object.ptr()))
+      dicts[entry.object.ptr()] = entry.object;
+  }
+  std::vector<std::pair<py::handle, py::handle>> shared;
+  for (const Entry& entry : entries) {
+    if (const auto dict = dicts.find(entry.names); dict != dicts.end())
+      shared.emplace_back(resolved(entry.object), dict->second);
+  }
+  return shared;
+}
+
 void bind_survey(py::module_& module) {
   using Entry = Survey::Entry;
   static constexpr auto kList = [](const Parts& parts) {
     py::list list;
-    for (PyObject* part : parts.all()) list.append(part);
+    for (PyObject* part : parts.all()) list.append(py::handle(resolved(part)));
     return list;
   };
   py::class_<Entry>(module, "Entry")
-      .def_readonly("object", &Entry::object)
+      .def_property_readonly("object",
+                             [](const Entry& self) { return held(resolved(self.object)); })
+      .def_property_readonly(
+          "type",
+          [](const Entry& self) { return self.type ? self.type : py::type::of(self.object); })
       .def_readonly("bytes", &Entry::bytes)
       .def_property_readonly("kind", [](const Entry& self) { return static_cast<int>(self.kind); })
       .def_property_readonly(
@@ -416,7 +510,7 @@ void bind_survey(py::module_& module) {
       .def("item",
            [](const Entry& self, std::size_t at) {
              if (at >= self.items.all().size()) throw py::index_error();
-             return held(self.items.all()[at]);
+             return held(resolved(self.items.all()[at]));
            })
       .def("followed_items",
            [](const Entry& self) {
@@ -432,11 +526,10 @@ void bind_survey(py::module_& module) {
         return std::make_shared<Survey>(kinds, nullptr);
       }))
       .def_readonly("frames", &Survey::frames)
+      .def_readonly("entries", &Survey::entries)
       .def("find", &Survey::find, py::return_value_policy::reference)
-      .def("doubtful",
-           [](const Survey& self) {
-             return self.trusted() != nullptr ? self.trusted()->woken : std::vector<py::object>();
-           })
+      .def("doubtful", &Survey::doubtful)
+      .def("shared_names", &Survey::shared_names)
       .def("changed_since", [](const Survey& self, const Survey& earlier) {
         std::vector<py::object> changed;
         for (const Survey* part : {&self, self.trusted()}) {
@@ -444,7 +537,7 @@ void bind_survey(py::module_& module) {
           for (const Entry& entry : part->entries) {
             const Entry* before = earlier.find(entry.object);
             if (before != nullptr && self.find(entry.object) == &entry && !entry.is_like(*before))
-              changed.push_back(entry.object);
+              changed.push_back(held(resolved(entry.object)));
           }
         }
         return changed;

@@ -31,9 +31,11 @@ std::shared_ptr<Survey> Surveyor::take(Care care,
   const Clock::time_point start = Clock::now();
   const bool is_full = care == Care::kFull || !has_resting_ || start >= next_full_;
   auto survey = is_full ? std::make_shared<Survey>(kinds_, last_.get())
-                        : std::make_shared<Survey>(kinds_, last_.get(), last_full_, lively_);
+                        : std::make_shared<Survey>(kinds_, last_.get(), last_full_, lively_,
+                                                   care == Care::kAllWriteable);
   copy_contents(*survey, baselines);
   last_ = survey;
+  if (!is_full && care == Care::kAllWriteable) wake_changed(*survey);
   if (is_full) choose_resting(*survey);
   if (is_full) last_full_ = survey;
   const Clock::duration took = Clock::now() - start;
@@ -85,6 +87,16 @@ void Surveyor::choose_resting(Survey& survey) {
   }
 }
 
+void Surveyor::wake_changed(const Survey& survey) {
+  for (Entry& before : last_full_->entries) {
+    const Entry* now = before.rests ? survey.find(before.object) : nullptr;
+    if (now == nullptr || now->is_like(before)) continue;
+    before.rests = false;
+    last_full_->woken.push_back(before.object);
+    lively_.push_back(before.object);
+  }
+}
+
 void Surveyor::copy_contents(Survey& survey, std::span<const std::shared_ptr<Survey>> baselines) {
   for (Entry& entry : survey.entries) {
     const auto lacks_it = [&](const std::shared_ptr<Survey>& baseline) {
@@ -92,7 +104,7 @@ void Surveyor::copy_contents(Survey& survey, std::span<const std::shared_ptr<Sur
       return before == nullptr || before->digest != entry.digest;
     };
     if (entry.bytes > 0 && !entry.content && std::ranges::any_of(baselines, lacks_it))
-      entry.content = kinds_.call("cells_of", entry.object).attr("copy")("K");
+      entry.content = kinds_.ask("cells_of", entry.object).attr("copy")("K");
   }
 }
 

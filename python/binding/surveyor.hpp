@@ -14,6 +14,7 @@ class Surveyor {
  public:
   enum class Care : std::uint8_t {
     kFull,
+    kAllWriteable,  // takes only read-only arrays on trust
     kAsTimeAllows,
     kOptional  // the same, and it counts against has_spare_time(), which is another hundredth
   };
@@ -29,6 +30,7 @@ class Surveyor {
   using Clock = std::chrono::steady_clock;
 
   void choose_resting(Survey& survey);
+  void wake_changed(const Survey& survey);
   void copy_contents(Survey& survey, std::span<const std::shared_ptr<Survey>> baselines);
 
   ObjectKinds kinds_;

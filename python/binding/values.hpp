@@ -3,6 +3,7 @@
 
 #include <pybind11/numpy.h>
 
+#include "dtypes.hpp"
 #include "polder/core.hpp"
 
 namespace polder::python {
@@ -32,22 +33,22 @@ inline py::tuple slices_of(const Box<3>& box, std::size_t dimensions) {
 
 inline core::Bytes bytes_of(const py::array& values) {
   if ((values.flags() & py::array::c_style) == 0) throw py::value_error("not contiguous");
-  return {static_cast<const std::byte*>(values.data()), static_cast<std::size_t>(values.nbytes())};
+  return {static_cast<const std::byte*>(values.data()), bytes_in(values)};
 }
 
 // Whether the fields of a record type cover all its bytes. Long doubles have padding of their own.
 inline bool has_no_padding(const py::dtype& dtype) {
-  if (!dtype.has_fields()) return dtype.char_() != 'g' && dtype.char_() != 'G';
+  if (!has_fields(dtype)) return dtype.char_() != 'g' && dtype.char_() != 'G';
   py::ssize_t covered = 0;
   for (const py::handle name : dtype.attr("names")) {
     const py::dtype field = dtype[name];
-    if (has_no_padding(field.attr("base"))) covered += field.itemsize();
+    if (has_no_padding(field.attr("base"))) covered += size_of(field);
   }
-  return covered == dtype.itemsize();
+  return covered == size_of(dtype);
 }
 
 inline core::Element element_of(const py::dtype& dtype) {
-  const auto size = static_cast<std::size_t>(dtype.itemsize());
+  const auto size = static_cast<std::size_t>(size_of(dtype));
   const auto either = [&](core::Type narrow, core::Type wide) {
     return core::Element{size == 4 ? narrow : size == 8 ? wide : core::Type::kPlain, size};
   };

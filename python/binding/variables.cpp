@@ -19,6 +19,7 @@ constexpr std::size_t kMostBytes = std::size_t{256} << 20;
 // In a save, each record is its size, one of these, and its changes.
 constexpr char kWhole = '.';
 constexpr char kUnconfirmed = '?';
+constexpr char kOfCallbacks = 'c';
 
 std::deque<std::string> records_in(std::string_view blob) {
   std::deque<std::string> records;
@@ -47,7 +48,7 @@ void Variables::open(const Place& site, py::object guard, bool may_jump, bool ha
       surveyor_.take(is_on_way_back_in ? Care::kFull : care_for(loop, true), baselines_);
   baselines_.push_back(survey);
   Record& record = records_.emplace_back(Record{std::move(guard), survey, survey});
-  if (is_on_way_back_in) restore(record, has_superstep);
+  if (is_on_way_back_in) restore(record);
   if (has_superstep) return;
   ending_ = core::Ending::kJump;  // which leaves the record as it is
   end_boundary(true);
@@ -59,13 +60,26 @@ void Variables::note_inner_loop() {
   if (!open_.back().is_marked) mark(open_.back(), surveyor_.take(Care::kFull, baselines_), true);
 }
 
-void Variables::restore(Record& record, bool has_superstep) {
+void Variables::run_callbacks(const Place& site, const py::object& guard, bool is_on_way_back_in,
+                              const std::function<void()>& loop) {
+  if (open_.empty()) return loop();
+  // Saves of 0.4.0 have no such records.
+  const bool has_record =
+      is_on_way_back_in && saved_ && !saved_->empty() && saved_->front()[0] == kOfCallbacks;
+  open(site, guard, false, true, has_record);
+  records_.back().is_of_callbacks = true;
+  loop();
+  begin_boundary(core::Ending::kNext);
+  end_boundary(true);
+}
+
+void Variables::restore(Record& record) {
   const bool is_known = saved_ && !saved_->empty();
   const std::string saved = is_known ? std::move(saved_->front()) : std::string{kUnconfirmed};
   if (is_known) saved_->pop_front();
   record.is_unconfirmed = saved[0] == kUnconfirmed && !core::is_old_save_accepted();
   record.changes = saved.substr(1);
-  if (record.is_unconfirmed) record.guard.attr("refuse_unsaved_stores")(has_superstep);
+  if (record.is_unconfirmed) record.guard.attr("refuse_unsaved_stores")();
   restore_(record.opened, py::bytes(*record.changes), record.guard);
   surveyor_.forget();  // what it took to be at rest
 }
@@ -88,6 +102,9 @@ void Variables::end_boundary(bool has_loop_ended) {
                          (records_[loop.record].is_unconfirmed && loop.supersteps <= kFirstTimes);
   if (ending == core::Ending::kJump) {
     if (!loop.is_marked) mark(loop, surveyor_.take(Care::kFull, baselines_), true);
+    // What the mark took on trust may be changed back once the loop has been left.
+    if (records_[loop.record].mark->trusted() != nullptr)
+      surveyor_.take(Care::kAllWriteable, baselines_);
   } else if (!has_marked_boundary_) {
     // A loop that has had no inner loop may yet open one.
     loop.is_marked = is_needed || surveyor_.has_spare_time();
@@ -108,11 +125,11 @@ void Variables::end_boundary(bool has_loop_ended) {
 
 // The record of an outermost loop is in all later saves, so nothing in it may be doubtful.
 Care Variables::care_for(const OpenLoop& loop, bool is_its_edge) const {
-  const bool is_early = loop.site->openings <= kFirstTimes;
-  const bool is_full =
-      is_its_edge ? is_early || open_.size() == 1
-                  : is_early && loop.supersteps <= kFirstTimes && loop.site->has_inner_loops;
-  return is_full ? Care::kFull : Care::kAsTimeAllows;
+  if (is_its_edge && open_.size() == 1) return Care::kFull;
+  if (!is_its_edge && !loop.site->has_inner_loops) return Care::kAsTimeAllows;
+  const bool is_early =
+      loop.site->openings <= kFirstTimes && (is_its_edge || loop.supersteps <= kFirstTimes);
+  return is_early ? Care::kFull : Care::kAllWriteable;
 }
 
 void Variables::mark(OpenLoop& loop, std::shared_ptr<Survey> survey, bool is_late) {
@@ -146,7 +163,9 @@ void Variables::pack_finished() {
       surveyor_.take(Care::kFull, baselines_);
     encode(record, packed_bytes_ > kMostBytes);
     packed_bytes_ += record.changes->size();
-    record = {.is_unconfirmed = record.is_unconfirmed, .changes = std::move(record.changes)};
+    record = {.is_unconfirmed = record.is_unconfirmed,
+              .is_of_callbacks = record.is_of_callbacks,
+              .changes = std::move(record.changes)};
   }
 }
 
@@ -154,7 +173,7 @@ std::string Variables::save() {
   if (!open_.empty()) {
     const auto survey = surveyor_.take(Care::kFull, baselines_);
     has_marked_boundary_ = ending_.has_value();
-    if (ending_ && *ending_ != core::Ending::kJump) {
+    if (ending_ ? *ending_ != core::Ending::kJump : records_[open_.back().record].is_of_callbacks) {
       mark(open_.back(), survey);
     } else if (!open_.back().is_marked) {
       mark(open_.back(), survey, true);
@@ -165,7 +184,8 @@ std::string Variables::save() {
     encode(record);
     const std::uint64_t size = 1 + record.changes->size();
     blob.append(reinterpret_cast<const char*>(&size), sizeof size);
-    blob.append(1, record.is_unconfirmed ? kUnconfirmed : kWhole).append(*record.changes);
+    const char whole = record.is_of_callbacks ? kOfCallbacks : kWhole;
+    blob.append(1, record.is_unconfirmed ? kUnconfirmed : whole).append(*record.changes);
   }
   return blob;
 }

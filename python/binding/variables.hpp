@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -26,6 +27,10 @@ class Variables {
             bool is_on_way_back_in);
   void note_inner_loop();  // also of a library
 
+  // For a library's loop that calls the program back, and is saved only between its supersteps.
+  void run_callbacks(const Place& site, const py::object& guard, bool is_on_way_back_in,
+                     const std::function<void()>& loop);
+
   // Around core::Worker::end_superstep, during which a save may be taken.
   void begin_boundary(core::Ending ending);
   void end_boundary(bool has_loop_ended);
@@ -40,7 +45,8 @@ class Variables {
     std::shared_ptr<Survey> mark;  // of the moment to which the way back in must get
     bool is_mark_late = false;     // it was taken after the start of the superstep that runs again
     bool is_unconfirmed = false;   // it lacks what an earlier release has run
-    bool is_over = false;          // the loop has ended, and none of its supersteps runs again
+    bool is_of_callbacks = false;
+    bool is_over = false;  // the loop has ended, and none of its supersteps runs again
     std::optional<std::string> changes;  // from `opened` to `mark`
   };
 
@@ -59,7 +65,7 @@ class Variables {
 
   Surveyor::Care care_for(const OpenLoop& loop, bool is_its_edge) const;
   void mark(OpenLoop& loop, std::shared_ptr<Survey> survey, bool is_late = false);
-  void restore(Record& record, bool has_superstep);
+  void restore(Record& record);
   void encode(Record& record, bool is_short_of_room = false);
   void pack_finished();
 

@@ -4,7 +4,9 @@
 #include <set>
 #include <utility>
 
+#include "dtypes.hpp"
 #include "expiry.hpp"
+#include "holding.hpp"
 #include "records.hpp"
 
 namespace polder::python {
@@ -50,7 +52,7 @@ const PyObject* wrapped_by(py::handle object) {
 
 py::array Views::wrap(const core::RawView& raw, std::size_t dimensions, const py::dtype& dtype,
                       bool writable) {
-  const std::array<py::ssize_t, 3> all_strides{raw.plane_bytes, raw.row_bytes, dtype.itemsize()};
+  const std::array<py::ssize_t, 3> all_strides{raw.plane_bytes, raw.row_bytes, size_of(dtype)};
   std::vector<py::ssize_t> shape(dimensions);
   std::vector<py::ssize_t> strides(all_strides.end() - dimensions, all_strides.end());
   std::byte* first = raw.origin;
@@ -68,7 +70,7 @@ py::array Views::wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
   py::array anchor(dtype, shape, strides, first, py::none());
   if (!writable) array_proxy(anchor.ptr())->flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
   py::array view(dtype, std::move(shape), std::move(strides), first, anchor);
-  py::ssize_t bytes = view.size() == 0 ? 0 : dtype.itemsize();
+  py::ssize_t bytes = view.size() == 0 ? 0 : size_of(dtype);
   for (py::ssize_t d = 0; d < view.ndim() && bytes > 0; ++d)
     bytes += (view.shape(d) - 1) * view.strides(d);
   taken_.push_back({std::move(anchor), view, {first, static_cast<std::size_t>(bytes)}});
@@ -78,23 +80,24 @@ py::array Views::wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
 // Records are in no list of Python's, so all objects are searched if something other than a
 // variable refers to a view or a slice.
 void Views::keep_records() const {
-  const auto has_fields = [](const Taken& each) { return each.view.dtype().has_fields(); };
-  if (std::ranges::none_of(taken_, has_fields)) return;
+  const auto has_records = [](const Taken& each) { return has_fields(each.view.dtype()); };
+  if (std::ranges::none_of(taken_, has_records)) return;
   const Holds holds = std::bind_front(&Views::holds, this);
   std::map<PyObject*, py::ssize_t> references;
   for (const Taken& taken : taken_) references[taken.view.ptr()] = 1;
   std::set<PyObject*> scopes;
-  const auto search = [&](const py::dict& variables, py::ssize_t references_of_each) {
-    if (!scopes.insert(variables.ptr()).second) return;
+  const auto search = [&](const py::dict& variables) {
     for (const auto& [name, value] : variables) {
       detach_records(value, holds);
       if (py::isinstance<py::array>(value) && holds(array_proxy(value.ptr())->data))
-        references[value.ptr()] += references_of_each;
+        ++references[value.ptr()];
     }
   };
   for (py::object frame = running_frame(); !frame.is_none(); frame = frame.attr("f_back")) {
-    search(frame.attr("f_globals"), 1);
-    search(frame.attr("f_locals"), PY_VERSION_HEX < 0x030D0000 ? 2 : 1);  // the frame keeps a copy
+    for (const py::dict& variables : {py::dict(frame.attr("f_globals")), variables_of(frame)}) {
+      const bool is_copy = variables.ref_count() == 1;
+      if (is_copy || scopes.insert(variables.ptr()).second) search(variables);
+    }
   }
   py::ssize_t arrays = 0;
   for (const Taken& taken : taken_) arrays += taken.anchor.ref_count() - 1;
@@ -109,7 +112,7 @@ bool Views::retire_all() {
   find_wrappers();
   for (py::object frame = running_frame(); !frame.is_none() && any_left();
        frame = frame.attr("f_back")) {
-    retire_among(frame.attr("f_locals"));
+    retire_among(variables_of(frame));
     if (any_left()) retire_among(frame.attr("f_globals"));
   }
   if (any_left()) PyGC_Collect();

@@ -3,6 +3,7 @@
 docs/python.md introduces it, and each call means what it does in C++.
 """
 
+from polder import versions  # noqa: F401 (it comes first, and refuses unknown ones)
 from polder import zarr
 from polder._core import Error
 from polder.handles import Access, Array, Box, Layout, List, Mailbox, Part, State

@@ -1,3 +1,4 @@
+from types import FrameType
 from typing import Any, Callable, Generic, NoReturn, Optional, Sequence, TypeVar
 
 import numpy as np
@@ -78,6 +79,7 @@ class Worker:
     def receive(self, step: int, mailbox: int, /) -> list[tuple[int, _Values]]: ...
 
 class Loop(Generic[_T]):
+    guard: object
     def __init__(
         self,
         worker: Worker,
@@ -94,6 +96,7 @@ class Loop(Generic[_T]):
 
 class Entry:
     object: Any
+    type: Any
     kind: int
     bytes: int
     content: Any
@@ -107,6 +110,8 @@ class Entry:
 
 class Survey:
     frames: list[Entry]
+    entries: list[Entry]
+    def shared_names(self) -> list[tuple[Any, Any]]: ...
     def find(self, thing: object, /) -> Optional[Entry]: ...
     def doubtful(self) -> list[Any]: ...
     def changed_since(self, earlier: Survey, /) -> list[Any]: ...
@@ -161,6 +166,7 @@ class Stencil:
         settle: Optional[Callable[[int, int], object]],
         file: str,
         line: int,
+        guard: object,
         /,
     ) -> None: ...
     def keep(self, step: int, /) -> None: ...
@@ -172,6 +178,9 @@ class ZarrOutput:
     ) -> None: ...
     def write(self, worker: Worker, /) -> None: ...
 
+def put_set(any_set: object, members: list[Any], layout: bytes, /) -> None: ...
+def variables_of(frame: FrameType, /) -> dict[str, Any]: ...
+def is_old_save_accepted() -> bool: ...
 def read_zarr(
     worker: Worker,
     array: int,

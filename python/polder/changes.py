@@ -2,14 +2,10 @@
 
 from __future__ import annotations
 
-import sys
-from typing import TYPE_CHECKING, Any, Iterator, NamedTuple, NoReturn, Optional
+from typing import Any, Container, Iterator, NamedTuple, Optional
 
-from polder import _core, objects
+from polder import _core, buffers, kinds
 from polder.paths import Path, Paths, frame_keys, is_mere_value, pairs_in
-
-if TYPE_CHECKING:
-    from polder.loop_guard import LoopGuard
 
 
 class Change(NamedTuple):
@@ -19,35 +15,7 @@ class Change(NamedTuple):
     deleted: list[Any]
     items: Optional[list[Any]] = None
     cells: Any = None
-    form: Any = None  # an array's shape and dtype
-
-
-class Lost:
-    """Stands for a value that no save can hold. Most are never looked at again."""
-
-    _guard: LoopGuard
-    _what: str
-
-    def __init__(self, guard: LoopGuard, what: str):
-        vars(self).update(_guard=guard, _what=what)
-
-    def _refuse(self, *_: object, **__: object) -> NoReturn:
-        self._guard.refuse(self._what)
-
-    @property  # type: ignore[misc]
-    def __class__(self) -> type:
-        """isinstance() asks for this, and is a use too, unless Polder is the one that asks."""
-        frame = sys._getframe(1)
-        while frame.f_back and frame.f_globals.get("__name__") == "abc":
-            frame = frame.f_back
-        return Lost if frame.f_globals.get("__package__") == "polder" else self._refuse()
-
-
-_USES = """getattr setattr call bool len iter next getitem setitem contains enter str repr format
-    int float index array neg abs eq ne lt le gt ge add sub mul truediv floordiv mod pow radd rsub
-    rmul rtruediv rfloordiv rmod rpow"""
-for _use in _USES.split():
-    setattr(Lost, f"__{_use}__", Lost._refuse)
+    form: Any = None  # as an Entry's
 
 
 def differences(paths: Paths, now: _core.Survey) -> Iterator[tuple[Path, _core.Entry, _core.Entry]]:
@@ -56,22 +24,40 @@ def differences(paths: Paths, now: _core.Survey) -> Iterator[tuple[Path, _core.E
         if key in paths.frames:
             yield (("frame", key),), paths.frames[key], frame
     for thing in now.changed_since(paths.survey):
-        old, new, path = paths.survey.find(thing), now.find(thing), paths.to(thing)
-        if old and new and path and old.kind == new.kind:
-            yield path, old, new
+        old, new = paths.survey.find(thing), now.find(thing)
+        # A weak reference changes only with the end of its object.
+        if old and new and old.kind == new.kind and not issubclass(new.type, kinds.WEAK):
+            if path := paths.to(thing):
+                yield path, old, new
 
 
 def change_between(old: _core.Entry, new: _core.Entry) -> Change:
     was, now = pairs_in(old.attributes()), pairs_in(new.attributes())
     items = None if old.has_items_of(new) else new.items()
     if items is not None and type(new.object) is dict:
-        earlier, later = pairs_in(old.items()), pairs_in(items)
-        keys = list(earlier | later)
-        if all(map(is_mere_value, keys)) and [key for key in keys if key in later] == list(later):
-            was, now, items = earlier, later, None
+        if all(map(is_mere_value, old.items()[::2] + items[::2])):
+            earlier, later = pairs_in(old.items()), pairs_in(items)
+            if all(key == key for key in earlier) and not _is_reordered(earlier, later):
+                was, now, items = earlier, later, None
+    if new.kind in kinds.WITH_PARTS and _is_reordered(was, now, kinds.slots_of(new.type)):
+        was = dict.fromkeys(was, object())  # so that all are deleted, and assigned anew
+        deleted = list(was)
+    else:
+        deleted = [key for key in was if key not in now]
     cells = None
-    if new.kind == objects.ARRAY and not old.has_content_of(new):
-        cells = objects.cells_of(new.object) if new.content is None else new.content
+    if new.kind == kinds.ARRAY and not old.has_content_of(new):
+        cells = buffers.content_of(new)
     assigned = {key: value for key, value in now.items() if key not in was or was[key] is not value}
     form = None if old.form == new.form else new.form
-    return Change(assigned, [key for key in was if key not in now], items, cells, form)
+    if issubclass(new.type, set) and (form or items is not None):
+        items, form = new.items(), new.form
+    if old.type is not new.type:
+        assigned = {"__class__": new.type, **assigned}
+    return Change(assigned, deleted, items, cells, form)
+
+
+def _is_reordered(was: dict[Any, Any], now: dict[Any, Any], slots: Container[str] = ()) -> bool:
+    """Whether stores and deletions would leave other keys, or another order, than `now` has."""
+    left = (key for key in was | now if key in now and key not in slots)
+    pairs = zip(left, (key for key in now if key not in slots))
+    return any(type(one) is not type(two) or one != two for one, two in pairs)

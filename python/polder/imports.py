@@ -11,10 +11,11 @@ import hashlib
 import importlib
 import os
 import pickle
+from enum import Enum
 from types import CodeType
 from typing import TYPE_CHECKING, Any, NamedTuple, Union
 
-from polder import _core, objects
+from polder import _core, buffers, kinds
 from polder.paths import Path, Paths, describe, is_mere_value, pairs_in
 
 if TYPE_CHECKING:
@@ -29,7 +30,7 @@ class State(NamedTuple):
 
 
 def between(before: _core.Survey, now: _core.Survey) -> list[str]:
-    modules = objects.programs_modules().items()
+    modules = kinds.programs_modules().items()
     return [name for name, names in modules if now.find(names) and not before.find(names)]
 
 
@@ -54,18 +55,18 @@ class Imported:
 
     def _digest_of(self, entry: _core.Entry) -> bytes:
         items = [*map(self._name_of, entry.items())]
+        form = entry.form
         if isinstance(entry.object, (set, frozenset)):
-            items.sort()
+            items, form = sorted(items), None
         pairs = pairs_in(entry.attributes()).items()
         attributes = sorted((key, self._name_of(value)) for key, value in pairs)
-        code = getattr(entry.object, "__qualname__") if entry.kind == objects.FUNCTION else ""
+        code = getattr(entry.object, "__qualname__") if entry.kind == kinds.FUNCTION else ""
         # The place of an iterator cannot be compared, so it is like no other.
-        place = os.urandom(8) if entry.kind == objects.ITERATOR else b""
-        text = repr((type(entry.object).__name__, code, place, entry.form, items, attributes))
+        place = os.urandom(8) if entry.kind == kinds.ITERATOR else b""
+        text = repr((entry.type.__name__, code, place, form, items, attributes))
         digest = hashlib.sha256(text.encode())
         if entry.bytes:
-            cells = objects.cells_of(entry.object) if entry.content is None else entry.content
-            digest.update(cells.tobytes())
+            digest.update(buffers.content_of(entry).tobytes())
         return digest.digest()
 
     def _name_of(self, part: object) -> str:
@@ -90,7 +91,7 @@ def _is_literal(value: object) -> bool:
     """Code has its address in its text."""
     if type(value) is tuple:
         return all(map(_is_literal, value))
-    return is_mere_value(value) and not isinstance(value, CodeType)
+    return isinstance(value, Enum) or is_mere_value(value) and not isinstance(value, CodeType)
 
 
 def _values_in(names: _core.Entry) -> dict[str, Any]:

@@ -2,28 +2,25 @@
 
 from __future__ import annotations
 
-import inspect
 import os
 import sys
 import warnings
 from types import CodeType, FrameType
 from typing import Any, Iterator, NoReturn, Optional
 
-from polder import _core, old_saves
+from polder import _core, consumers, old_saves
+from polder.consumers import is_generator
 from polder.paths import Paths
 from polder.scratch import Scratch
-from polder.statement import ForStatement, code_of, doing, name_of_result, statement_at
+from polder.statement import ForStatement, doing, statement_at
 
 # As in polder/core.hpp.
 _BREAK, _JUMP = 1, 2
 
-# Each has a count or a place of its own, which a rollback loses.
-_COUNTING_WRAPPERS = {"enumerate", "zip", "islice"}
-
-_GATHERING_CALLS = set("sum fsum list tuple set dict sorted max min fromiter".split())
-
+_HELD_BY_NONE = ", which no save holds"
 _REMEDY = (
-    "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
+    "Keep what outlives a superstep in a state, a list or an array of the job, take supersteps "
+    "with a `for` statement, gather values with append(), and count with "
     "step.number. If no result depends on it, keep it in a variable whose name starts with `_`, "
     "or list the attribute in its class's `__unsaved__`"
 )
@@ -39,8 +36,9 @@ class LoopGuard:
         self.worker = worker
         self.scratch: Optional[Scratch] = None
         self._count = count
-        self._maker: Optional[FrameType] = maker
-        self._made_at = (maker.f_code, maker.f_lasti)
+        self.unsaved = ""  # what has turned out, since the loop opened, to be lost in any rollback
+        self._maker = id(maker)
+        self._asker: Optional[tuple[CodeType, int]] = None  # the line that took the first superstep
         self._file, self._line = maker.f_code.co_filename, maker.f_lineno
         self._is_direct = doing(maker) == "GET_ITER"
         # The statements that have asked for the present superstep. A generator's frame is not
@@ -53,30 +51,38 @@ class LoopGuard:
         caller = sys._getframe(1)
         self.forget()
         for frame, statement in _statements_from(caller):
-            if _is_generator(frame):
+            if is_generator(frame):
                 self._wrappers[frame.f_code] = statement
             else:
                 self._consumer = frame, statement
-        maker, self._maker = self._maker, None
-        self._is_direct &= maker is caller and not _is_generator(caller)
+            statement.runs_supersteps = True
+        self._is_direct &= self._maker == id(caller) and not is_generator(caller)
+        if not self._is_direct and not self.unsaved:
+            outermost = consumers.askers(caller)[-1]
+            asker = outermost.f_code, outermost.f_lineno
+            self._asker = self._asker or asker
+            if self._asker != asker:
+                what = "which of several lines takes its next superstep"
+                self.warn(what)
+                self.unsaved = what + _HELD_BY_NONE
         return not self._is_direct
 
     def opened(self, number: Optional[int]) -> bool:
         """With the first superstep that the loop yields. Only a rollback leaves any out. Returns
         whether a superstep may leave it otherwise than by a plain `break`."""
-        if not (self._consumer or self._wrappers) or self._count == 0:
+        if self._count == 0:
             return True
-        frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
-        gathered = _gathered(frame)
-        if self._is_direct and not gathered:
+        hidden = consumers.hidden_in(self, sys._getframe(1), self._is_direct, number != 0)
+        if lost := hidden.for_good if number is None else hidden.all if number > 0 else []:
+            self.refuse(" and ".join(lost) + _HELD_BY_NONE)
+        if hidden.all:
+            self.warn(" and ".join(hidden.all))
+        statements = list(_statements_from(sys._getframe(1)))
+        if self._is_direct and statements and not hidden.all:
+            frame, statement = statements[0]
             self.scratch = Scratch(frame, statement.spent_variables)
             return statement.may_jump
-        within = self._counting_wrappers(statement) + gathered
-        if lost := gathered if number is None else within if number > 0 else []:
-            self.refuse(" and ".join(lost) + ", which no save holds")
-        if within:
-            self.warn(" and ".join(within))
-        return any(each.may_jump or each.returns for each in (statement, *self._wrappers.values()))
+        return not statements or any(each.may_jump or each.returns for _, each in statements)
 
     def warn(self, what: str) -> None:
         if self.worker.rank() == 0:
@@ -94,17 +100,19 @@ class LoopGuard:
     def refuse(self, what: str) -> NoReturn:
         self.worker.fail(f"the program has hidden state: {self._name} changes {what}. {_REMEDY}")
 
-    def refuse_unsaved_stores(self, is_open: bool) -> None:
-        for frame, statement in _statements_from(sys._getframe(1)) if self._count != 0 else ():
-            self._refuse_old_save(old_saves.stored_by(statement, frame, not is_open))
+    def refuse_unsaved_stores(self) -> None:
+        statements = list(_statements_from(sys._getframe(1)))
+        names = {name for frame, each in statements for name in old_saves.stored_by(each, frame)}
+        if self._count != 0:
+            self.refuse_old_save("that kept no variables", sorted(names) if statements else ["any"])
 
     def refuse_unsaved_changes(self, opened: _core.Survey, now: _core.Survey) -> None:
-        self._refuse_old_save(old_saves.changed_between(opened, now))
+        self.refuse_old_save("that kept no variables", old_saves.changed_between(opened, now))
 
-    def _refuse_old_save(self, names: list[str]) -> None:
-        if names:
+    def refuse_old_save(self, flaw: str, names: list[str]) -> None:
+        if names and not _core.is_old_save_accepted():
             self.worker.fail(
-                f"this job was saved by a release that kept no variables, and {self._name} may "
+                f"this job was saved by a release {flaw}, and {self._name} may "
                 f"have changed {' and '.join(names)} by then. If no result depends on that, "
                 "resume with --accept-incomplete-save. Otherwise start the job anew"
             )
@@ -145,42 +153,19 @@ class LoopGuard:
         statement = self._wrappers.get(frame.f_code)
         if self._consumer and frame is self._consumer[0]:
             statement = self._consumer[1]
-        if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
+        if (
+            statement
+            and doing(frame) in ("POP_TOP", "POP_ITER", "FOR_ITER")
+            and statement.holds(frame.f_lasti)
+        ):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
             return _BREAK if statement.is_plain_break(frame.f_lasti) else _JUMP
         return None
 
-    def _counting_wrappers(self, statement: ForStatement) -> list[str]:
-        if self._is_direct:
-            return []
-        maker = code_of(self._made_at[0])
-        names = maker.names_on_line_of(maker.place(self._made_at[1]))
-        names |= statement.code.names_on_line_of(statement.head)
-        return [f"the place of {name}()" for name in sorted(names & _COUNTING_WRAPPERS)]
 
-
-def _statements_from(frame: Optional[FrameType]) -> Iterator[tuple[FrameType, ForStatement]]:
-    """Those that are asking for a value, from the inside out, up to one outside a generator."""
-    while frame:
+def _statements_from(caller: FrameType) -> Iterator[tuple[FrameType, ForStatement]]:
+    """Those that are asking for a value, from the inside out."""
+    for frame in consumers.askers(caller):
         if doing(frame) == "FOR_ITER":
             yield frame, statement_at(frame.f_code, frame.f_lasti)
-            if not _is_generator(frame):
-                return
-        frame = frame.f_back
-
-
-def _gathered(frame: FrameType) -> list[str]:
-    """What a comprehension or the like collects from all supersteps, if the program uses it."""
-    kind, caller = frame.f_code.co_name, frame.f_back
-    if not kind.endswith(("comp>", "<genexpr>")) or name_of_result(frame).startswith("_"):
-        return []
-    if kind != "<genexpr>":
-        return ["the value of its comprehension"]
-    code = code_of(caller.f_code) if caller else None
-    names = code.names_on_line_of(code.place(caller.f_lasti)) if code and caller else set()
-    return [f"the value of {name}()" for name in sorted(names & _GATHERING_CALLS)]
-
-
-def _is_generator(frame: FrameType) -> bool:
-    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR)

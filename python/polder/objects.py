@@ -1,153 +1,49 @@
-"""What counts as the state of an object, and how it is put back. The binding's surveys ask here."""
+"""Reads the items of an object, and puts them back. The binding's surveys ask here."""
 
 from __future__ import annotations
 
-import argparse
-import array
 import collections
+import contextlib
+import contextvars
 import ctypes
-import enum
-import functools
 import gc
-import io
 import itertools
-import os
+import mmap
 import pickle
 import random
 import sys
 import types
-from typing import Any, Optional
+import weakref
+from typing import Any
 
 import numpy as np
 
-from polder import _core
-
-# As in binding/object_kinds.hpp.
-VALUE, OPAQUE, PLAIN, ARRAY, ASKED, SAMPLED, FILE, ITERATOR, PICKLED, *_CODE, NAMES = range(13)
-FUNCTION, CLASS, MODULE = _CODE
-WITH_PARTS = PLAIN, ARRAY, ASKED, SAMPLED, PICKLED
-
-# What `random.random()` and `np.random.random()` draw from.
-HIDDEN_ROOTS = (getattr(random.random, "__self__"), getattr(np.random.random, "__self__"))
-
-# Types of the standard library whose attributes the program names.
-OPEN_TO_ANY_NAME = types.FunctionType, types.SimpleNamespace, argparse.Namespace
-
-# Their objects stand for something outside the program's memory, such as a thread or a picture.
-_OUTSIDE = set(
-    """polder _thread threading queue _queue concurrent multiprocessing asyncio subprocess socket
-    _socket logging mmap tempfile runpy importlib contextlib tqdm matplotlib h5py netCDF4 zarr
-    ctypes numba mpi4py pybind11_builtins""".split()
-)
-_LIBRARIES = (os.path.dirname(os.__file__) + os.sep, "-packages" + os.sep)
-
-_VALUES = (type(None), bool, int, float, complex, str, bytes, range, slice, type(...))
-_GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
-_BOUND = (types.MethodType, types.BuiltinMethodType, functools.partial, staticmethod, classmethod)
-_KINDS: list[tuple[Any, int]] = [
-    ((np.generic, np.dtype, np.ufunc, enum.Enum, types.CodeType), VALUE),
-    (random.SystemRandom, OPAQUE),
-    (np.ndarray, ARRAY),
-    (types.FunctionType, FUNCTION),
-    (type, CLASS),
-    (types.ModuleType, MODULE),
-    ((*_GENERATORS, np.random.SeedSequence, *_BOUND), SAMPLED),
-    ((set, frozenset, collections.deque, collections.OrderedDict), ASKED),
-    ((list, tuple, dict, types.CellType), PLAIN),
-    ((bytearray, array.array, io.StringIO, io.BytesIO), PICKLED),
-    (io.IOBase, FILE),
-]
-
-
-def kind_of(cls: type) -> int:
-    if cls in _VALUES:
-        return VALUE
-    if _is_outside(cls):
-        return OPAQUE
-    for classes, kind in _KINDS:
-        if issubclass(cls, classes):
-            return kind
-    if hasattr(cls, "hexdigest") and not home_of(cls) or has_place_in_fortran(cls):
-        return ASKED
-    if _is_iterator(cls):
-        return ITERATOR
-    if hasattr(cls, "__setitem__") and not home_of(cls):  # such as a DataFrame
-        return PICKLED
-    return ASKED if slots_of(cls) else PLAIN if cls.__dictoffset__ else OPAQUE
-
-
-def home_of(cls: type) -> Optional[dict[str, Any]]:
-    """The names of the module that defines it, if that is the program's own."""
-    names = getattr(sys.modules.get(cls.__module__), "__dict__", None)
-    return names if names and is_programs(names) and not _is_outside(cls) else None
-
-
-def is_programs(names: dict[str, Any]) -> bool:
-    """Of a module's names: whether it is the main one, or lies outside the installed libraries."""
-    package = str(names.get("__name__")).partition(".")[0]
-    file = names.get("__file__")
-    return package == "__main__" or (
-        package not in _OUTSIDE and bool(file) and not any(part in str(file) for part in _LIBRARIES)
-    )
-
-
-def programs_modules() -> dict[str, dict[str, Any]]:
-    """The names of each of the program's own that has been imported."""
-    return _programs_modules_among(len(sys.modules))
-
-
-@functools.lru_cache(maxsize=1)
-def _programs_modules_among(_count: int) -> dict[str, dict[str, Any]]:
-    modules = [each for each in [*sys.modules.values()] if issubclass(type(each), types.ModuleType)]
-    found = (object.__getattribute__(each, "__dict__") for each in modules)  # wakes no lazy one
-    return {names["__name__"]: names for names in found if is_programs(names)}
-
-
-def unsaved_in(cls: type) -> Optional[frozenset[str]]:
-    """The attributes that it and its bases name in `__unsaved__`, as in `__slots__`."""
-    names: set[str] = set()
-    for base in cls.__mro__:
-        listed = vars(base).get("__unsaved__", ())
-        for name in [listed] if isinstance(listed, str) else listed:
-            names.add(f"_{base.__name__.lstrip('_')}{name}" if name.startswith("__") else name)
-    return frozenset(names) or None
-
-
-def has_place_in_fortran(cls: type) -> bool:
-    """As SciPy's vode, zvode and lsoda have. They go on from there if they are `initialized`."""
-    return str(cls.__module__).startswith("scipy.") and hasattr(cls, "active_global_handle")
-
-
-def has_variables(names: dict[str, Any]) -> bool:
-    """Whether those of its running functions count, and its own while one of them runs."""
-    return is_programs(names) or str(names.get("__name__")).partition(".")[0] not in _OUTSIDE
-
-
-def is_outside(thing: object) -> bool:
-    return _is_outside(type(thing))
-
-
-def _is_iterator(cls: type) -> bool:
-    """Written in C, so that its place is out of reach."""
-    return isinstance(getattr(cls, "__next__", None), types.WrapperDescriptorType)
-
-
-def _is_outside(cls: type) -> bool:
-    return str(cls.__module__).partition(".")[0] in _OUTSIDE or cls.__name__.startswith("polder ")
-
-
-@functools.cache
-def slots_of(cls: Any) -> list[str]:
-    members = (item for base in cls.__mro__ if home_of(base) for item in vars(base).items())
-    slots = (name for name, member in members if isinstance(member, types.MemberDescriptorType))
-    return [name for name in slots if name not in (unsaved_in(cls) or ())]
+from polder import _core, buffers, containers, files, kinds, structs
+from polder.buffers import cells_of, has_cells_to_save, owner_of  # noqa: F401 (for the binding)
+from polder.lost import Lost
 
 
 def parts_of(thing: Any) -> tuple[Any, ...]:
     """For the kinds that are asked. Bytes stand for what has no object of its own."""
-    if kind_of(type(thing)) == PICKLED:
-        return _taken_apart(thing)
-    if isinstance(thing, _BOUND):
+    if type(thing) in weakref.ProxyTypes:  # which passes every question on
+        with contextlib.suppress(ReferenceError):
+            return (thing.__repr__.__self__,)
+        return (None,)
+    if isinstance(thing, Lost):
+        return *thing._items, *(thing._names or {}).values()
+    if isinstance(thing, collections.OrderedDict):
+        return tuple(itertools.chain.from_iterable(collections.OrderedDict.items(thing)))
+    if isinstance(thing, collections.deque):
+        return tuple(collections.deque.__iter__(thing))
+    if isinstance(thing, (np.ndarray, np.void, memoryview, mmap.mmap)):
+        return buffers.parts_of(thing)
+    if isinstance(thing, weakref.ref):
+        return weakref.ref.__call__(thing), thing.__callback__
+    if isinstance(thing, contextvars.ContextVar):
+        return (thing.get(),) if thing in contextvars.copy_context() else ()
+    if isinstance(thing, kinds.VIEWS_OF_DICTS):
+        return tuple(gc.get_referents(thing))
+    if isinstance(thing, kinds.BOUND):
         names = "__self__", "__func__", "func", "args", "keywords"
         return tuple(getattr(thing, name, None) for name in names)
     if isinstance(thing, np.random.Generator):
@@ -161,31 +57,20 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
         return (pickle.dumps(thing.state),)
     if isinstance(thing, random.Random):  # the rest is an attribute
         return (pickle.dumps(thing.getstate()[:2]),)
-    if isinstance(thing, io.IOBase):
-        return _place_in(thing)
-    if isinstance(thing, dict):
-        return tuple(part for pair in thing.items() for part in pair)
-    if isinstance(thing, (set, frozenset, collections.deque, np.ndarray)):
-        return tuple(thing.flat if isinstance(thing, np.ndarray) else thing)
-    if slots_of(thing.__class__):
-        return tuple(getattr(thing, name, NotImplemented) for name in slots_of(thing.__class__))
-    if has_place_in_fortran(type(thing)):
-        return (thing.rwork.tobytes(),)
+    if structs.is_struct(type(thing)):
+        return structs.parts_of(thing) if (owner := owner_of(thing)) is thing else (owner,)
+    kind = kinds.kind_of(type(thing))
+    if kind != kinds.ASKED:
+        return files.parts_of(thing) if kind == kinds.FILE else containers.taken_apart(thing)
+    if kinds.has_place_in_fortran(type(thing)):
+        return (thing.rwork.tobytes() if hasattr(thing, "rwork") else b"",)
     return (thing.digest(32) if thing.name.startswith("shake") else thing.digest(),)
 
 
-def _place_in(file: io.IOBase) -> tuple[Any, ...]:
-    """A file that is written has the rules of files. A text file cannot tell after `next`."""
-    try:
-        return () if file.closed or file.writable() else (b"%d" % file.tell(),)
-    except (OSError, ValueError):
-        return (None,)
-
-
 def put_parts(thing: Any, parts: list[Any]) -> None:
-    """Of any kind that has items."""
-    if kind_of(type(thing)) == PICKLED:
-        _put_together(thing, parts)
+    """Of any kind whose items can change, but for sets."""
+    if kinds.kind_of(type(thing)) == kinds.PICKLED:
+        containers.put_together(thing, parts)
     elif isinstance(thing, list):
         list.__setitem__(thing, slice(None), parts)
     elif isinstance(thing, dict):
@@ -193,14 +78,15 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
         base.clear(thing)
         for key, value in zip(parts[::2], parts[1::2]):
             base.__setitem__(thing, key, value)
-    elif isinstance(thing, (set, collections.deque)):
-        thing.clear()
-        thing.update(parts) if isinstance(thing, set) else thing.extend(parts)
+    elif isinstance(thing, collections.deque):
+        collections.deque.clear(thing)
+        collections.deque.extend(thing, parts)
     elif isinstance(thing, types.CellType):
-        thing.cell_contents = parts[0] if parts else None
-    elif isinstance(thing, np.ndarray):
-        for place, part in zip(np.ndindex(thing.shape), parts):
-            thing[place] = part
+        setattr(thing, "cell_contents", *parts) if parts else delattr(thing, "cell_contents")
+    elif isinstance(thing, (np.ndarray, np.void, mmap.mmap)):
+        buffers.put_parts(thing, parts)
+    elif isinstance(thing, contextvars.ContextVar):
+        thing.set(*parts)
     elif isinstance(thing, np.random.RandomState):
         state: Any = thing.get_state(legacy=False)
         state["has_gauss"], state["gauss"] = pickle.loads(parts[1])
@@ -211,12 +97,10 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
         np.random.SeedSequence.__init__(thing, **pickle.loads(parts[0]))
     elif isinstance(thing, random.Random):
         thing.setstate((*pickle.loads(parts[0]), getattr(thing, "gauss_next")))
-    elif isinstance(thing, io.IOBase):
-        thing.seek(int(parts[0])) if parts else thing.close()
-    else:
-        for name, part in zip(slots_of(thing.__class__), parts):
-            if part is not NotImplemented:
-                object.__setattr__(thing, name, part)
+    elif kinds.kind_of(type(thing)) == kinds.FILE:
+        files.put_place(thing, parts)
+    elif structs.is_struct(type(thing)):
+        structs.put_parts(thing, parts)
 
 
 def put_names(thing: Any, assigned: dict[Any, Any], deleted: list[Any]) -> None:
@@ -226,48 +110,56 @@ def put_names(thing: Any, assigned: dict[Any, Any], deleted: list[Any]) -> None:
             setattr(thing, name, value)
         for name in deleted:
             delattr(thing, name)
-        return
-    is_frame = isinstance(thing, types.FrameType)
-    names = thing.f_locals if is_frame else thing if type(thing) is dict else vars(thing)
+    elif isinstance(thing, types.FrameType):
+        _put_variables(thing, assigned, deleted)
+    elif type(thing) is dict:
+        for name in deleted:
+            thing.pop(name, None)
+        thing.update(assigned)
+    else:
+        kinds.put_attributes(thing, assigned, deleted)
+
+
+def _put_variables(frame: types.FrameType, assigned: dict[str, Any], deleted: list[str]) -> None:
+    names = frame.f_locals
     for name in deleted:
         names.pop(name, None)
     for name, value in assigned.items():
-        if is_frame and name.startswith("self."):  # see wrappers_variables()
+        if name.startswith("self."):  # see wrappers_variables()
             vars(names["self"])[name.removeprefix("self.")] = value
         else:
             names[name] = value
-    if is_frame and sys.version_info < (3, 13):
-        ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(thing), 1)
+    if sys.version_info < (3, 13):
+        ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 1)
+        del names
+        _core.variables_of(frame)  # which empties the frame's copy
 
 
-def can_take(entry: _core.Entry) -> bool:
-    """Whether put_parts() can give its object that state."""
-    if entry.kind == FILE:
-        return None not in entry.items()
-    return entry.kind != ITERATOR and not (
-        entry.kind == ASKED
-        and hasattr(entry.object, "hexdigest")
-        and not home_of(type(entry.object))
-    )
+def can_take(old: _core.Entry, new: _core.Entry) -> bool:
+    """Whether put_parts() can bring an object from the one state to the other."""
+    if new.kind == kinds.FILE:
+        return None not in new.items()
+    if new.kind == kinds.PICKLED:
+        return (
+            old.has_items_of(new) or bool(new.items()) and containers.can_be_put_together(new.type)
+        )
+    if structs.is_struct(new.type):
+        return old.items()[1:] == new.items()[1:]
+    if new.type is contextvars.ContextVar:
+        return bool(new.items())
+    return new.kind != kinds.ITERATOR and not (new.kind == kinds.ASKED and kinds.is_hash(new.type))
 
 
 def has_place(entry: _core.Entry) -> bool:
     """Whether it is an iterator, a hash or a file that is read, of which a new one starts over."""
-    return not can_take(entry) or entry.kind == FILE and bool(entry.items())
-
-
-def put_form(any_array: Any, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
-    """In place, and past the setters of a subclass, whose attributes have their own changes."""
-    for name, value in ("dtype", dtype), ("shape", shape):
-        if getattr(cells_of(any_array), name) != value:
-            getattr(np.ndarray, name).__set__(any_array, value)
+    return not can_take(entry, entry) or entry.kind == kinds.FILE and bool(entry.items())
 
 
 def wraps_loop(thing: object) -> bool:
     """Whether it is an iterator that is asking a loop for its superstep, or holds one that is."""
     if isinstance(thing, types.GeneratorType):
         return thing.gi_running
-    if isinstance(thing, _core.Loop) or not _is_iterator(type(thing)):
+    if isinstance(thing, _core.Loop) or not kinds.is_compiled_iterator(type(thing)):
         return isinstance(thing, _core.Loop)
     parts = (each if type(each) is tuple else [each] for each in gc.get_referents(thing))
     return any(map(wraps_loop, itertools.chain.from_iterable(parts)))
@@ -277,7 +169,7 @@ def wrappers_variables(frame: types.FrameType) -> dict[str, Any]:
     """A survey must not hold what wraps a loop, or `break` would not drop the loop's iterator. So
     an object that does is replaced by its attributes, under such names as "self.count"."""
     variables: dict[str, Any] = {}
-    for name, value in frame.f_locals.items():
+    for name, value in _core.variables_of(frame).items():
         members = vars(value) if name == "self" and hasattr(value, "__dict__") else {}
         if frame.f_code.co_name == "__next__" and any(map(wraps_loop, members.values())):
             variables |= {sys.intern(f"self.{key}"): members[key] for key in members}
@@ -286,43 +178,11 @@ def wrappers_variables(frame: types.FrameType) -> dict[str, Any]:
     return {name: value for name, value in variables.items() if not wraps_loop(value)}
 
 
-def cells_of(any_array: Any) -> np.ndarray[Any, Any]:
-    return np.ndarray.view(any_array, np.ndarray)
-
-
-def place_of(generator: types.GeneratorType[Any, Any, Any]) -> int:
-    return generator.gi_frame.f_lasti + 2 if generator.gi_frame else 0
-
-
-def _taken_apart(whole: object) -> tuple[Any, ...]:
-    """Its pickle, and then the arrays within it, which other variables may share."""
-    file, arrays = io.BytesIO(), []
-
-    class Pickler(pickle.Pickler):
-        def persistent_id(self, part: object) -> Optional[int]:
-            if not isinstance(part, np.ndarray):
-                return None
-            arrays.append(part)
-            return len(arrays)
-
+def place_of(iterator: Any) -> int:
+    """What its own bytes do not show."""
+    if isinstance(iterator, types.GeneratorType):
+        return iterator.gi_frame.f_lasti + 2 if iterator.gi_frame else 0
     try:
-        Pickler(file, 5).dump(whole)
-    except Exception:  # so it is opaque
-        return ()
-    return file.getvalue(), *arrays
-
-
-def _put_together(whole: Any, parts: list[Any]) -> None:
-    class Unpickler(pickle.Unpickler):
-        persistent_load = parts.__getitem__  # type: ignore[assignment]
-
-    copy = Unpickler(io.BytesIO(parts[0])).load()
-    if isinstance(whole, (bytearray, array.array)):
-        whole[:] = copy
-    elif isinstance(whole, io.IOBase):
-        getattr(whole, "__setstate__")(copy.__getstate__())
-    else:
-        slots = [name for base in type(whole).__mro__ for name in vars(base).get("__slots__", ())]
-        for name in [*slots, "__dict__"]:
-            if name != "__weakref__" and hasattr(copy, name):
-                object.__setattr__(whole, name, getattr(copy, name))
+        return iterator.iterindex + 1 if isinstance(iterator, np.nditer) else 0
+    except ValueError:  # it has ended
+        return 0

@@ -2,45 +2,66 @@
 
 from __future__ import annotations
 
-from types import BuiltinFunctionType, CodeType, FrameType
+import inspect
+from types import BuiltinFunctionType, CodeType, FrameType, FunctionType, ModuleType
+from typing import Any
 
-from polder import _core, objects
+from polder import _core, kinds
 from polder.changes import change_between, differences
 from polder.paths import Path, Paths, describe, is_ordered, pairs_in
 from polder.statement import ForStatement
 
 
-def stored_by(statement: ForStatement, frame: FrameType, has_ended: bool) -> list[str]:
-    """A name that was unbound needs no check, as reading it raises. A loop that has ended cannot
-    be watched, so any data that it names counts too."""
-    bound = frame.f_globals | dict(frame.f_locals)
+def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
+    """Nobody has watched the supersteps before the save, so all counts through which the body can
+    change anything. A name that was unbound needs no check, as reading it raises."""
+    bound = frame.f_globals | _core.variables_of(frame)
     names = set()
-    for each in (statement.code.all[at] for at in statement.body[1:]):
-        if not each.opname.endswith(("_FAST", "_NAME", "_GLOBAL", "_DEREF")):
+    for at in statement.body[1:]:
+        each, following = statement.code.all[at : at + 2]
+        if not any(kind in each.opname for kind in ("_FAST", "_NAME", "_GLOBAL", "_DEREF")):
             continue
-        if (
-            each.argval in bound
-            and each.argval[0] != "_"
-            and not objects.is_outside(bound[each.argval])
-        ):
-            if each.opname.startswith("STORE_") or has_ended and _is_data(bound[each.argval]):
-                names.add(f"`{each.argval}`")
+        # From Python 3.13, one instruction may stand for two.
+        pair = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+        for name, deed in zip(pair, each.opname.replace("_BORROW", "").split("_FAST_")):
+            if name not in bound or kinds.is_outside(type(value := bound[name])):
+                continue
+            has_attribute = name == pair[-1] and following.opname.endswith(("_ATTR", "_METHOD"))
+            if (name[0] != "_" or callable(value)) and (
+                deed.startswith(("STORE", "DELETE"))
+                or _may_change(value, following.argval if has_attribute else "")
+            ):
+                names.add(f"`{name}`")
     return sorted(names)
 
 
-def _is_data(value: object) -> bool:
-    is_code = isinstance(value, (tuple, BuiltinFunctionType))
-    return objects.kind_of(type(value)) in (*objects.WITH_PARTS, objects.ITERATOR) and not is_code
+def _may_change(value: Any, attribute: str = "") -> bool:
+    """Whether a use of it, or of that attribute, may change what those releases did not keep."""
+    if _is_private(value, attribute):
+        return hasattr(inspect.getattr_static(value, attribute, None), "__get__")
+    if isinstance(value, tuple):
+        return any(map(_may_change, value))
+    if isinstance(value, ModuleType):
+        return kinds.is_programs(vars(value)) or "random" in value.__name__ + attribute
+    if isinstance(value, FunctionType):
+        return kinds.is_programs(value.__globals__) or bool(value.__closure__)
+    if isinstance(value, BuiltinFunctionType):
+        return _may_change(value.__self__)
+    if isinstance(value, type):
+        return bool(kinds.home_of(value))
+    return kinds.kind_of(type(value)) not in (kinds.VALUE, kinds.OPAQUE)
 
 
 def changed_between(before: _core.Survey, now: _core.Survey) -> list[str]:
     """Those releases left alone the program's own attributes with `_`."""
     names, paths = [], Paths(before)
     for path, old, new in differences(paths, now):
-        if isinstance(new.object, CodeType) or new.kind == objects.NAMES:
+        if isinstance(new.object, CodeType) or new.kind == kinds.NAMES:
             was, assigned = pairs_in(old.attributes()), change_between(old, new).assigned
             names += [
-                f"`{key}`" for key in assigned if key in was and not objects.is_outside(was[key])
+                f"`{key}`"
+                for key in assigned
+                if key in was and not kinds.is_outside(type(was[key]))
             ]
         elif not (_leads_through_private(paths, path) or _differs_only_in_private(old, new)):
             names.append(describe(path))
@@ -49,25 +70,22 @@ def changed_between(before: _core.Survey, now: _core.Survey) -> list[str]:
 
 def _is_private(owner: object, name: object) -> bool:
     cls = owner if isinstance(owner, type) else type(owner)
-    is_programs = cls in objects.OPEN_TO_ANY_NAME or bool(objects.home_of(cls))
+    is_programs = cls in kinds.OPEN_TO_ANY_NAME or bool(kinds.home_of(cls))
     return is_programs and str(name).startswith("_")
 
 
 def _leads_through_private(paths: Paths, path: Path) -> bool:
     for at, (how, key) in enumerate(path[1:], 1):
-        may_be = how == "part" or how == "." and key.startswith("_")
-        owner = paths.follow(path[:at]) if may_be and is_ordered(path[:at]) else None
-        slots = objects.slots_of(owner.__class__) if how == "part" else []
-        if _is_private(owner, slots[key] if slots and key < len(slots) else key):
-            return True
+        if how == "." and key.startswith("_") and at > 1 and is_ordered(path[:at]):
+            if _is_private(paths.follow(path[:at]), key):
+                return True
     return False
 
 
 def _differs_only_in_private(old: _core.Entry, new: _core.Entry) -> bool:
     change = change_between(old, new)
     names = [*change.assigned, *change.deleted]
-    if change.items is not None:
-        slots = zip(objects.slots_of(old.object.__class__), old.items(), change.items)
-        names += [name for name, was, now in slots if was is not now] or [None]
-    has_other_changes = change.cells is not None or change.form or not names
+    has_other_changes = (
+        change.items is not None or change.cells is not None or change.form or not names
+    )
     return not has_other_changes and all(_is_private(old.object, name) for name in names)

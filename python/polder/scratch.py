@@ -11,12 +11,10 @@ from typing import Any, NamedTuple, Optional
 import numpy as np
 
 from polder import _core
+from polder.buffers import owner_of
 from polder.paths import pairs_in
 
 LARGE_BYTES = 1 << 16
-
-# Before Python 3.13, `f_locals` is a copy, which holds each value once more.
-_REFERENCES_OF_A_VARIABLE = 2 if sys.version_info < (3, 13) else 1
 
 
 class Spent(NamedTuple):
@@ -53,16 +51,6 @@ class Scratch:
         return not old or id(owner) in self._unshared and not old.has_content_of(new)
 
 
-def owner_of(thing: Any) -> Any:
-    """Of a view, the array that has its cells. Anything else is its own."""
-    while issubclass(type(thing), np.ndarray):
-        base = vars(np.ndarray)["base"].__get__(thing)  # an expired view raises if it is asked
-        if not issubclass(type(base), np.ndarray):
-            break
-        thing = base
-    return thing
-
-
 def _is_large(owner: Any) -> bool:
     is_plain = type(owner) is np.ndarray and owner.flags.owndata and not owner.dtype.hasobject
     return is_plain and owner.nbytes > LARGE_BYTES
@@ -84,9 +72,9 @@ def _arrays_in(frame: FrameType, names: list[str]) -> tuple[dict[int, Any], dict
     """By id, with the references that they have from those variables and from each other."""
     arrays: dict[int, Any] = {}
     references: dict[int, int] = collections.defaultdict(int)
-    for value in map(frame.f_locals.get, names):
+    for value in map(_core.variables_of(frame).get, names):
         if _is_large(owner_of(value)):
-            references[id(value)] += _REFERENCES_OF_A_VARIABLE
+            references[id(value)] += 1
             while value is not None and id(value) not in arrays:
                 arrays[id(value)] = value
                 value = value.base

@@ -5,12 +5,15 @@ from __future__ import annotations
 import bisect
 import dis
 import functools
+import sys
 from types import CodeType, FrameType
 from typing import Callable, Iterator
 
 _GOTOS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_ABSOLUTE"}
 _ENDS = {"RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"}
-_IDLE = {"NOP", "EXTENDED_ARG", "END_FOR", *_GOTOS}
+_IDLE = {"NOP", "EXTENDED_ARG", "NOT_TAKEN", *_GOTOS}
+_DROPS = ("POP_TOP", "POP_ITER")
+_GATHERS = {"LIST_APPEND", "SET_ADD", "MAP_ADD"}
 
 
 class Code:
@@ -21,7 +24,6 @@ class Code:
         self.all = list(dis.get_instructions(code))
         self._handlers = getattr(dis.Bytecode(code), "exception_entries", ())  # from Python 3.11
         self._offsets = [each.offset for each in self.all]
-        self._lines = {at: line for a, b, line in code.co_lines() for at in range(a, b, 2)}
 
     def place(self, offset: int) -> int:
         at = bisect.bisect_right(self._offsets, offset) - 1
@@ -29,10 +31,54 @@ class Code:
             at += 1
         return at
 
-    def names_on_line_of(self, at: int) -> set[str]:
-        line = self._lines[self._offsets[at]]
-        on_line = (each for each in self.all if self._lines[each.offset] == line)
-        return {each.argval for each in on_line if isinstance(each.argval, str)}
+    def callee(self, at: int) -> str:
+        """The name of the function that is called there, if it is a plain name."""
+        at += self.all[at].opname == "PRECALL"
+        if not self.all[at].opname.startswith("CALL"):
+            return ""
+        depth = 0
+        for start in range(at, -1, -1):
+            each = self.all[start]
+            depth += dis.stack_effect(each.opcode, each.arg, jump=False)
+            if depth > 0 or self.is_jump(start):
+                break
+        first, second, *_ = (
+            each for each in self.all[start : at + 2] if each.opname != "PUSH_NULL"
+        )
+        is_plain = first.opname in ("LOAD_NAME", "LOAD_GLOBAL")
+        return (
+            str(first.argval)
+            if is_plain and second.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+            else ""
+        )
+
+    def name_of_result(self, at: int) -> str:
+        """Of the value that is ready after that place, if it gets one. One that is dropped counts
+        as `_`. From Python 3.12, a comprehension first resets its own variables.
+        """
+        own = {each.argval for each in self.all if each.opname == "LOAD_FAST_AND_CLEAR"}
+        for each in self.all[at + 1 + (self.all[at].opname == "PRECALL") :]:
+            if each.opname == "POP_TOP":
+                return "_"
+            if each.opname.startswith(("STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF")):
+                names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+                if others := [it for it in names[: each.opname.count("STORE")] if it not in own]:
+                    return str(others[0])
+                if "LOAD" not in each.opname:
+                    continue
+            if each.opname != "SWAP":
+                break
+        return ""
+
+    @functools.cached_property
+    def statements(self) -> list[ForStatement]:
+        heads = (each.offset for each in self.all if each.opname == "FOR_ITER")
+        return [statement_at(self.function, offset) for offset in heads]
+
+    def may_yield_after(self, at: int) -> bool:
+        """Once the iterator that is being asked there has run out."""
+        end = self.place(self.all[at].argval) if self.is_jump(at) else at + 1
+        return any("YIELD" in self.all[to].opname for to in self.reach(end, lambda _: False))
 
     def reach(self, start: int, stops: Callable[[int], bool]) -> set[int]:
         """Where the program can get to without an exception, up to the places that stop it."""
@@ -93,7 +139,14 @@ class ForStatement:
         self.head = code.place(offset)
         self.end = code.place(code.all[self.head].argval)
         self.body = body = range(self.head + 1, self.end)
-        pops = [at for at in body if code.all[at].opname == "POP_TOP"]
+        # From Python 3.12, it takes an instruction or two to drop an iterator that has run out.
+        self._after = self.end + (sys.version_info >= (3, 12)) + (sys.version_info >= (3, 13))
+        self.runs_supersteps = False
+        self.gathers = any(
+            code.all[at].opname in _GATHERS and code.all[at].argval > self._depth_at(at)
+            for at in body
+        )
+        pops = [at for at in body if code.all[at].opname in _DROPS]
         self.returns = any(code.all[at].opname.startswith("RETURN_") for at in body)
         self._breaks = {at for at in pops if self._is_break(at)}
         exits = (at for at in body if self._is_exit(at))
@@ -117,22 +170,35 @@ class ForStatement:
         names = (name for name in function.co_varnames if name not in function.co_cellvars)
         return [name for name in names if not self.code.may_read(name, self.end)]
 
+    @functools.cached_property
+    def yields(self) -> bool:
+        return any(
+            each.opname.startswith("YIELD") and self.holds(each.offset) for each in self.code.all
+        )
+
+    def name_of_result(self) -> str:
+        """Of a comprehension that has no frame of its own."""
+        return self.code.name_of_result(self._after - 1)
+
+    def _depth_at(self, at: int) -> int:
+        """How many `for` statements lie around that place, from this one in."""
+        heads = (each for each in self.code.all[self.head : at] if each.opname == "FOR_ITER")
+        return sum(each.argval > self.code.all[at].offset for each in heads)
+
     def is_plain_break(self, offset: int) -> bool:
         """Whether, after dropping its iterator there, the program does as if that had run out."""
         return self.code.place(offset) in self._breaks
 
     def _is_break(self, pop: int) -> bool:
         """Saves leave out variables with `_`. So `_found = True; break` must run again."""
-        if not self.code.goes_on_alike(pop + 1, self.end):
+        if not self.code.goes_on_alike(pop + 1, self._after):
             return False
         at = pop
         while at > self.head and not self.code.is_jump(at):
             each, at = self.code.all[at], at - 1
-            if (
-                each.opname.startswith("STORE_")
-                and str(each.argval).startswith("_")
-                and each.argval != "_"
-            ):
+            names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+            stored = map(str, names[: each.opname.count("STORE_")])
+            if any(name.startswith("_") and name != "_" for name in stored):
                 return False
         return True
 
@@ -142,20 +208,16 @@ class ForStatement:
 
 
 code_of = functools.cache(Code)
-statement_at = functools.cache(ForStatement)
+_statement_at = functools.cache(ForStatement)
+
+
+@functools.cache
+def statement_at(function: CodeType, offset: int) -> ForStatement:
+    code = code_of(function)
+    return _statement_at(function, code.all[code.place(offset)].offset)
 
 
 def doing(frame: FrameType) -> str:
     """The name of the instruction that it is at."""
     code = code_of(frame.f_code)
     return code.all[code.place(frame.f_lasti)].opname
-
-
-def name_of_result(frame: FrameType) -> str:
-    """That its caller gives it, if any. One that is dropped counts as `_`."""
-    if not frame.f_back or not doing(frame.f_back).startswith("CALL"):
-        return ""
-    code = code_of(frame.f_back.f_code)
-    after = code.all[code.place(frame.f_back.f_lasti) + 1]
-    is_stored = after.opname.startswith("STORE_") and isinstance(after.argval, str)
-    return "_" if after.opname == "POP_TOP" else str(after.argval) if is_stored else ""

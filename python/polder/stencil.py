@@ -13,6 +13,7 @@ from polder import _core
 from polder.handles import Access, Box, Corners, Element, HeldArray, corners_of, plain_dtype
 from polder.values import T, convert
 from polder.job import Job, Periodic
+from polder.loop_guard import LoopGuard
 from polder.scope import Step, _require
 
 # As in polder/stencil_core.hpp.
@@ -255,6 +256,7 @@ class Stencil:
             stepped(settle) if settle else None,
             caller.f_code.co_filename,
             caller.f_lineno,
+            LoopGuard(self._worker, caller, steps),
         )
 
     def keep(self, step: Step) -> None:

@@ -1,8 +1,10 @@
 """Attributes with `_` outlast a resume, unless their class lists them in `__unsaved__`."""
 
 import pytest
+from scipy.integrate import ode
 
 from languages.test_python_loops import HOLD
+from languages.test_python_variables import calm_output
 
 
 def test_what_scipy_keeps_in_private_is_restored(stop_and_resume):
@@ -146,7 +148,9 @@ def test_a_large_private_array_for_which_saves_have_no_room(
 
 
 @pytest.mark.parametrize("method", ["vode", "lsoda"])
-def test_a_solver_with_its_place_in_fortran_can_start_anew_but_not_go_on(stop_and_resume, method):
+def test_a_solver_with_its_place_in_fortran_can_start_anew_but_not_go_on(
+    stop_and_resume, tmp_path, method
+):
     body = f"""
         from scipy import integrate
 
@@ -163,7 +167,11 @@ def test_a_solver_with_its_place_in_fortran_can_start_anew_but_not_go_on(stop_an
     """
     end = """
         fresh.set_initial_value([1.0], 0).integrate(1)
-        solver.integrate(solver.t + 0.1)
+        job.print(solver.integrate(solver.t + 0.1)[0].hex())
     """
     result = stop_and_resume(body + HOLD + end)
-    assert result.status == 1 and "changes `solver`, whose place" in result.stderr, result
+    if hasattr(ode(abs).set_integrator(method)._integrator, "state_ints"):  # no longer in Fortran
+        expected = calm_output(tmp_path, body + HOLD + end).removeprefix("holding\n")
+        assert (result.status, result.stdout) == (0, expected * 2), result.stderr
+    else:
+        assert result.status == 1 and "changes `solver`, whose place" in result.stderr, result

@@ -48,10 +48,12 @@ def test_records_go_by_the_names_of_their_fields(run_script):
             step.append(points, [(2, 4, (5, 6)), step.get(points)[0]])
             step.append(points, (3, 7.5, np.ones(2)))
         if job.rank == 0:
-            job.print(*job.get(points))
+            job.print(*((n, x, v.tolist()) for n, x, v in job.get(points).tolist()))
         """
     )
-    expected = "(1, 2.5, [3., 3.]) (2, 4., [5., 6.]) (1, 2.5, [3., 3.]) (3, 7.5, [1., 1.])\n"
+    expected = (
+        "(1, 2.5, [3.0, 3.0]) (2, 4.0, [5.0, 6.0]) (1, 2.5, [3.0, 3.0]) (3, 7.5, [1.0, 1.0])\n"
+    )
     assert result.stdout == expected, result.stderr
 
 

@@ -13,7 +13,8 @@ from scripted import PYTHON, PYTHON_ENV, script
 
 HELPERS = """
 import collections, dataclasses, enum, fractions, functools, hashlib, io, itertools, logging
-import os, random, threading, time, types
+import os, random, threading, time, types, warnings
+warnings.filterwarnings("ignore", "Setting the (shape|dtype) on a NumPy array")
 class Model:
     made = 0
     def __init__(self):
@@ -240,7 +241,7 @@ def test_containers_of_libraries_are_restored_in_place(stop_and_resume):
         ("0", None),
         ("solve(0)", "solve"),
         ("depth + 1", "depth"),
-        ("chain.real", "chain"),
+        ("nest[0]", "nest"),
         ("isinstance(error, int)", "error"),
     ],
 )
@@ -266,9 +267,9 @@ def test_a_value_that_cannot_be_made_again_fails_only_its_use(stop_and_resume, u
             factors = linalg.splu(eye(2, format="csc"))
             operator = linalg.LinearOperator((2, 2), solve := factors.solve)
             error, depth, field = Diverged(step.number, 1), Quantity(1, "m"), Field(np.ones(2))
-            chain = None
-            for link in range(2000):
-                chain = Field(chain)
+            nest = None
+            for link in range(100_000):
+                nest = (nest,)
     """
     result = stop_and_resume(body + HOLD + f"        job.print(field.sum(), {use})")
     if named:
@@ -292,7 +293,7 @@ def test_a_return_runs_again_with_the_variables_of_its_superstep(stop_and_resume
                 cells += count
                 calls.append(now)
                 if count == 5:
-                    return cells.sum() + now
+                    return float(cells.sum() + now)
 
         class Solver:
             _found = False
@@ -364,7 +365,7 @@ def test_large_data_that_a_later_loop_changes_is_restored(stop_and_resume):
             for step in job.supersteps(3):
                 table[step.number] += 1
                 rows[4000].append(step.number)
-            between = table.sum() - 2**20, rows[4000][:]
+            between = float(table.sum()) - 2**20, rows[4000][:]
     """
     end = "        job.print(between)"
     result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
@@ -405,7 +406,7 @@ def test_what_was_not_looked_at_in_time_is_right_or_named(stop_and_resume, insid
         ("x = lambda: 0; x._ids = iter('abc')", "step in LOOP", "next(x._ids)", "", "`x._ids`"),
         ("x = np.zeros(2)", "step in LOOP", "x.resize(9, refcheck=False)", "", "`x`"),
         ("import hashlib; x = hashlib.sha1()", "step in LOOP", "x.update(b'a')", "", "`x`"),
-        ("x = open(np.__file__)", "step in LOOP", "next(x)", "", "`x`"),
+        ("import csv; x = csv.reader(open(np.__file__))", "step in LOOP", "next(x)", "", "`x`"),
         ("", "step in LOOP", "x = lambda: 0", "x()", "`x`"),
         ("", "step in LOOP", "x = job.once", "x = [1 for s in LOOP]", "its comprehension"),
         ("", "step in LOOP", "pass", "x = sum(1 for s in LOOP)", "the value of sum()"),
@@ -506,6 +507,11 @@ with polder.Job() as job:
         ("draws.random()", "pass", "`draws`"),
         ("pass", "clock = 1 if step.number == 0 else clock", "`clock`"),
         ("pass", "draws.random()", "`draws"),
+        # These had ended before the save, so that no later superstep shows them.
+        ("pass", "if step.number == 0: note.dt = 1", "`note`"),
+        ("pass", "step.number or draws.random()", "`draws`"),
+        ("pass", "step.number or note()", "`note`"),
+        ("np.random.random()", "pass", "`np`"),
     ],
 )
 def test_a_save_without_variables_needs_consent_if_a_loop_changes_one(

@@ -1,0 +1,19 @@
+# An array that one inner loop fills, and that is cleared before the next, is lost silently
+
+**Found by** independent testing of the clients, by a model.
+
+**How it showed.** An array that an inner loop filled, and the outer one cleared, gave 0 for 20000 after a stop.
+
+**Cause.** It had never changed, so it rested, and both full surveys around the change saw zeros.
+
+**Fix.** The edges of all loops, and the supersteps of a loop with inner loops, now read everything but read-only arrays. So does
+a `return`, after which a change that a quick survey missed fails the rollback by name.
+
+**Cost.** Large. A superstep with an inner loop took about 20 µs beside constant data. It now takes 240 ms beside a writeable GiB,
+and 110 ms beside 100,000 dicts (`bench/languages/variables.py array`, and `objects`). A warning names such a variable. A name
+with `_`, or a read-only flag, ends the cost. Having the kernel report writes would help only arrays, and was not built.
+
+**Test.** `test_an_accumulator_that_is_cleared_after_its_loop_is_restored` in `tests/languages/test_python_objects.py`.
+
+**Also.** A large array that is read-only at every look, and is changed and changed back between two full ones, would still pass
+unseen.

@@ -3,12 +3,13 @@
 import os
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
 
-from local_cluster import has_exited, wait_until
-from mpi_programs import CALM, build, inside, needs_image
+from local_cluster import has_exited, signal_processes, wait_until
+from mpi_programs import CALM, build, inside, needs_image, with_trap
 
 pytestmark = needs_image
 
@@ -25,6 +26,7 @@ class Ordeal:
         self.start_job, self.folder, self.program = start_job, folder, program
         self.home = folder / "home"
         self.case, self.options, self.script, self.runs = "", ALONE, 'exec "$@"', 0
+        self.wrapper = []
         self.stage()
 
     def stage(self):
@@ -38,7 +40,7 @@ class Ordeal:
         self.runs += 1
         how = {"prefix": inside(self.home, self.script), "directory": self.folder / "job"}
         late = {"LATE": str(self.runs % 2)}
-        return self.start_job(self.options, self.program, self.case, env=late, **how)
+        return self.start_job(self.options, *self.wrapper, self.program, self.case, env=late, **how)
 
     def open(self, gate):
         (self.folder / f"gate-{gate}").touch()
@@ -99,7 +101,6 @@ def ordeal(start_job, tmp_path, ordeals):
     [
         ("records_of_all", "lost_table", "ABC."),
         ("records_of_all", "other_disk", "ABC."),
-        ("removes_input", "other_disk", "today"),
         ("edits_by_command", "other_disk", "5"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
@@ -181,6 +182,74 @@ def test_a_resume_after_a_halt_keeps_what_pods_wrote_before_their_saves(ordeal):
     assert job.finish().status == 75
     assert ordeal.answer() == ""
     assert [path.read_text() for path in ordeal.home.glob("table*")] == ["xxxx"] * 2
+
+
+def test_one_rank_gets_a_lock_although_the_loser_crashes(ordeal):
+    ordeal.case, ordeal.wrapper = "races_for_a_lock", with_trap(ordeal.folder)
+    (ordeal.folder / "die-as-the-loser").touch()
+    job = ordeal.start()
+    wait_until(lambda: not (ordeal.folder / "die-as-the-loser").exists(), "the crash")
+    result = job.finish()
+    assert (result.stdout.strip() if result.status == 0 else ordeal.answer()) == "1"
+
+
+def test_the_job_goes_on_beside_a_machine_that_froze_amid_its_changes(ordeal):
+    ordeal.case, ordeal.wrapper = "appends", with_trap(ordeal.folder)
+    ordeal.options = "--shape 3 --local 3 --spares 1"
+    job = ordeal.reach("start")
+    job.wait_for(lambda status: status["pods"] and status["pods"][0]["protected"])
+    (ordeal.folder / "freeze-before").touch()
+    ordeal.reach("fault", job)
+    worker, agent = map(int, os.readlink(ordeal.folder / "frozen").split())
+    signal_processes([worker, agent], signal.SIGCONT)
+    wait_until(lambda: has_exited(worker), "the end of the frozen worker")
+    assert ordeal.answer(job) == "abnew"
+
+
+def test_the_pacer_leaves_no_clock_in_freed_memory(ordeal):
+    ordeal.case, ordeal.options = "looks_at_freed_memory", ALONE.replace("shape 2", "shape 5")
+    ordeal.replay()
+    assert ordeal.answer() == "alike"
+
+
+def test_a_full_disk_before_the_first_job_save_doubles_nothing(ordeal):
+    ordeal.case, ordeal.wrapper = "appends", with_trap(ordeal.folder)
+    job = ordeal.reach("start")
+    (ordeal.folder / "fill-before").touch()
+    ordeal.open("start")
+    assert "No space left" in job.finish().stderr
+    assert ordeal.answer() == "abnew"
+
+
+def test_a_removed_name_on_another_disk(ordeal):
+    ordeal.case = "removes_input"
+    ordeal.other_disk()
+    os.utime(ordeal.home / "input", (0, 0))
+    assert ordeal.answer() == "today"
+
+
+def test_a_newer_file_of_a_removed_name_may_be_a_delivery(ordeal):
+    ordeal.case = "removes_input"
+    ordeal.other_disk()
+    assert "removed or renamed input on another disk" in ordeal.finish().stderr
+    assert ordeal.answer() == "....today"
+
+
+def test_standard_input_goes_on_where_the_script_left_it(ordeal):
+    ordeal.case, ordeal.script = "echoes_settings", '{ read header; exec "$@"; } < ../deck'
+    (ordeal.folder / "deck").write_text("header\nrest")
+    assert ordeal.answer() == "rest...."
+
+
+@pytest.mark.parametrize("script", ['exec "$@" < input', 'exec "$@" < <(cat input)'])
+def test_standard_input_outlives_the_launcher(ordeal, script):
+    ordeal.case, ordeal.script = "echoes_settings", script
+    job = ordeal.reach("fault")
+    job.launcher.kill()
+    job.launcher.wait()
+    ordeal.open("fault")
+    wait_until(lambda: not job.processes(), "the job's end")
+    assert (ordeal.home / "settings").read_text() == "........"
 
 
 def product_of(ordeal):

@@ -77,6 +77,29 @@ const Receipt* Batch::earlier_receipt(const Change& change) const {
   return found != receipts_.end() ? &found->second : nullptr;
 }
 
+// Such a change is alone in its batch. Of those that have succeeded on this name, the last counts.
+bool Batch::is_won_by_another(const Change& change) const {
+  const Place& place = place_of(change.path);
+  std::vector<Note> notes = place.book->of_others();
+  const std::size_t of_others = notes.size();
+  notes.insert(notes.end(), place.book->own().begin(), place.book->own().end());
+  const Note* last = nullptr;
+  const Note* attempt = nullptr;
+  for (const Note& note : notes) {
+    if (note.kind == kBegun) attempt = nullptr;
+    if (note.is_forgotten || note.moment.of_job != books_.author().now().of_job) continue;
+    if (note.is_step_back() && !note.is_of_content() && note.kind != kMode &&
+        note.path == place.path)
+      attempt = &note;
+    if (note.kind != kDone || attempt == nullptr || decode<Receipt>(note.text).back().result < 0)
+      continue;
+    if (last == nullptr || attempt->turn > last->turn) last = attempt;
+  }
+  const bool takes_name = change.kind == Do::kRemove || change.kind == Do::kRename;
+  return last != nullptr && last < notes.data() + of_others &&
+         (last->kind != kAbsent) == takes_name;
+}
+
 void Batch::doubt_given_files() {
   for (const auto& [identity, book] : written_) {
     if (!books_.is_traced(identity) || std::ranges::count(book->own(), kGiven, &Note::kind) > 0)
@@ -96,10 +119,13 @@ void Batch::require_no_later_batch(bool is_replaying) const {
 
 void Batch::begin(std::span<const Change> changes) {
   for (const Change& change : changes) watch_notebooks(change);
-  const auto is_append_in_doubt = [&](const Change& change) {
-    return change.kind == Do::kAppend && was_begun(change);
-  };
-  if (std::ranges::any_of(changes, is_append_in_doubt)) doubt_.emplace(all_).require();
+  for (const Change& change : changes) {
+    const bool appends = change.kind == Do::kAppend;
+    const bool is_of_names = !change.is_of_content() && change.kind != Do::kCommand;
+    if (!(appends || is_of_names) || !was_begun(change)) continue;
+    if (!doubt_) doubt_.emplace(all_);
+    if (appends) doubt_->require();
+  }
   for (const auto& [identity, book] : written_) {
     if (!doubt_) at_work_.push_back(book->begin_work());
     book->add({kBegun});

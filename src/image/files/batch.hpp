@@ -15,6 +15,8 @@ class Batch {
   // How far an earlier process of this rank has come with the batch, on the disk of this change.
   bool was_begun(const Change& change) const;
   const Receipt* earlier_receipt(const Change& change) const;
+  // For a change of names that is in doubt: ranks that race for a lock must not both get it.
+  bool is_won_by_another(const Change& change) const;
   // A replay without a receipt: a file that is here without its notes may have had the batch.
   void doubt_given_files();
   // Ends this process if the disks tell of more than it can know of. Throws UsageError.
@@ -42,7 +44,7 @@ class Batch {
   std::set<std::uint64_t> begun_;  // by notebook
   std::map<std::uint64_t, Receipt> receipts_;
   std::optional<std::pair<Note, std::string>> furthest_;  // and its notebook's folder
-  std::optional<NotebookLocks> doubt_;                    // lest two ranks claim one append
+  std::optional<NotebookLocks> doubt_;                    // lest two ranks claim one change
   std::vector<Descriptor> at_work_;
   std::vector<Descriptor> changing_;
   std::vector<Note> landings_;

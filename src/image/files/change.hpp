@@ -52,6 +52,7 @@ struct Stamp {
   POLDER_FIELDS(run, moment, notebook, depth, name)
 };
 
+// Of a change of names, `after` has only the time.
 struct Outcome {
   std::int64_t result = 0;  // of an append, where it landed
   FileStatus after;         // of the file, if its content changed, with its identity for the inode

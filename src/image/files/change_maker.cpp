@@ -132,7 +132,8 @@ long ChangeMaker::make_in_doubt(const Change& change, std::uint64_t start, const
   const long result = make_one(change);
   const bool takes_name = change.kind == kRemove || change.kind == kRename;
   if (result != (takes_name ? -ENOENT : -EEXIST)) return result;
-  return status_of(change.path, false).exists() == takes_name ? result : 0;
+  const bool is_done = status_of(change.path, false).exists() != takes_name;
+  return is_done && !batch.is_won_by_another(change) ? 0 : result;
 }
 
 void ChangeMaker::note(const Change& change, const Outcome& outcome) {
@@ -224,6 +225,7 @@ Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
     const auto start = appends ? starts.try_emplace(change.path, change.number).first->second : 0;
     outcome.result =
         batch.was_begun(change) ? make_in_doubt(change, start, batch) : make_one(change);
+    outcome.after.changed_ns = time_of_day_ns();
     if (change.is_of_content()) {
       outcome.after = status_unseen(path_of(open_file_));
       outcome.after.inode = identity_of(path_of(open_file_));

@@ -220,7 +220,8 @@ bool FileNodes::bring(FileNode& node) {
   require_own_name(node);
   if (!written_.bring(node.last_name())) return false;
   attach(node, node.last_name());
-  return node.is_here = true;
+  // The agent may have a copy of an input that this host lacks.
+  return node.is_here = node.real || node.name_at_save.empty() || !node.is_written;
 }
 
 void FileNodes::bring_all() {
@@ -263,7 +264,7 @@ void FileNodes::pin_if_open(const std::string& path) {
 void FileNodes::prepare_save() {
   for (FileNode& node : std::views::values(nodes_)) {
     if (!node.real) continue;
-    if (!is_at(node, node.last_name(), false)) node.name_at_save = from_start(present_name(node));
+    if (!is_at(node, node.last_name())) node.name_at_save = from_start(present_name(node));
     if (is_at(node, node.last_name())) node.seen = books_.author().now();
   }
   if (std::exchange(job_save_, books_.job_save()) != books_.job_save()) remove_old_pins();

@@ -18,7 +18,6 @@ constexpr auto kFacts = ObservedLog::Topic::kFileFacts;
 enum class Fact : std::uint8_t { kType, kIdentity, kName, kIsAlone, kTime };
 
 constexpr std::size_t kMostHeldBytes = std::size_t{64} << 20;
-constexpr std::size_t kBytesOfChange = 80;  // as counted, which decides where boundaries fall
 constexpr std::size_t kMostChangesToSearch = 4096;
 // A larger file that is removed while it is open stays on its disk.
 constexpr std::size_t kMostBytesToTakeIn = std::size_t{16} << 20;
@@ -55,7 +54,7 @@ FileStatus FileSystem::status(const std::string& path, bool follows_links) {
     now.inode = nodes_.number_at(path, follows_links);
     return now;
   });
-  if (!log_.has_started() || log_.is_of_0_4()) {
+  if (!log_.has_started()) {
     const FileNode* const open = nodes_.named(path);
     found.inode = open != nullptr ? open->number : nodes_.unused_number(number_of_path(path));
   }
@@ -77,9 +76,8 @@ long FileSystem::access(const std::string& path, int mode) {
     if ((file->second->held->mode & of_owner) != of_owner) throw NeedsBoundary{};
     return 0;
   }
-  if (holds_changes() || log_.orders_threads()) {
-    if (status(path).error == ENOTDIR && !log_.is_of_0_4()) return -ENOTDIR;
-  }
+  // With threads, a replay may hold changes by now although the first execution did not.
+  if ((holds_changes() || log_.has_threads()) && status(path).error == ENOTDIR) return -ENOTDIR;
   return log_.get({kStatus, path, mode}, [&] {
     return written_.bring(path) ? or_error(::access(path.c_str(), mode)) : 0;
   });
@@ -122,11 +120,14 @@ std::string FileSystem::list_folder(const std::string& path) {
 FileNode& FileSystem::open(const std::string& path, const FileStatus& status, bool reads,
                            bool writes) {
   const Author& author = books_.author();
-  const std::uint64_t number =
-      status.exists() || log_.is_of_0_4()
-          ? status.inode
-          : nodes_.unused_number(number_of_path(
-                fmt::format("{} {} {}", status.inode, author.now().of_job, author.now().of_pod)));
+  std::uint64_t number = status.inode;
+  if (!status.exists())
+    number =
+        number_of_path(fmt::format("{} {} {}", number, author.now().of_job, author.now().of_pod));
+  // A file that has left the disk may have passed on its inode.
+  const auto known = nodes_.all().find(number);
+  if (known != nodes_.all().end() && (known->second.is_in_image || !status.exists()))
+    number = nodes_.unused_number(number);
   if (FileNode* const former = nodes_.named(path); former != nullptr && former->number != number)
     follow(*former);
   FileNode& file = nodes_.use(number, path);
@@ -165,7 +166,8 @@ FileStatus FileSystem::status(FileNode& file) {
 bool FileSystem::follow(FileNode& file) {
   if (file.is_in_image || file.held) return !file.is_in_image;
   const auto [has_none, path] = log_.get({kFacts, Fact::kName, file.number}, [&] {
-    if (!nodes_.bring(file) && file.has_lost_name) written_.refuse_lost(file.path);
+    if (!nodes_.bring(file) && (file.has_lost_name || !file.name_at_save.empty()))
+      written_.refuse_lost(file.last_name());
     if (!file.real || is_at(file, file.path)) return std::pair(false, std::string());
     const std::string name = nodes_.present_name(file);
     return std::pair(name.empty(), file.path.starts_with('/') ? name : from_start(name));
@@ -188,13 +190,7 @@ long FileSystem::read(FileNode& file, std::uint64_t offset, std::span<char> room
     const std::string_view content = file.content.bytes();
     return content.copy(room.data(), room.size(), std::min(offset, content.size()));
   }
-  if (!file.held) {
-    // That release looked at the file again whenever one more was held.
-    if (holds_changes() && log_.is_of_0_4() &&
-        held_numbers_.insert(~file.number - held_files_.size()).second)
-      status(file);
-    return reader_.read(file, has_changed(file), offset, room);
-  }
+  if (!file.held) return reader_.read(file, has_changed(file), offset, room);
   const auto room_from = [&](std::uint64_t place) {
     return room.subspan(std::clamp(place, offset, offset + room.size()) - offset);
   };
@@ -235,9 +231,7 @@ bool FileSystem::begin_holding(FileNode& file) {
   // So every superstep with changes observes something, by which a replay knows that it is one.
   FileStatus now = file.is_due ? status(file.path) : status(file);
   written_.note_size(file.path, now.size);
-  now.changed_ns = log_.get({kFacts, Fact::kTime}, [] {
-    return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-  });
+  now.changed_ns = log_.get({kFacts, Fact::kTime}, time_of_day_ns);
   held_numbers_.insert(now.inode);
   held_files_[file.path] = &file;
   file.held = now;
@@ -258,7 +252,7 @@ void FileSystem::change(FileNode& file, Change::Kind kind, std::uint64_t number,
   if (kind == kAppend) number = after.size;
   if (kind == kResize) after.size = number;
   if (!text.empty()) after.size = std::max(after.size, number + text.size());
-  held_bytes_ += kBytesOfChange + text.size();
+  held_bytes_ += sizeof(Change) + text.size();
   add_or_join(held_, {kind, file.path, number, std::string(text), &file, mask});
 }
 
@@ -273,7 +267,6 @@ long FileSystem::set_mode(FileNode& file, mode_t mode) {
 void FileSystem::prepare_loss_of_name(const std::string& path, const std::string& successor) {
   FileNode* const file = nodes_.named(path);
   if (file == nullptr || file->is_leaving || path == successor) return;
-  if (!log_.is_of_0_4()) require_none_held();
   const FileStatus now = status(*file);
   const bool stays = log_.get({kFacts, Fact::kIsAlone, file->number}, [&] {
     if (!file->real) return false;
@@ -289,14 +282,14 @@ void FileSystem::prepare_loss_of_name(const std::string& path, const std::string
 
 // What must fail needs no notes, for which there may be no room either.
 long FileSystem::foresee_failure(const Change& change) {
-  if (change.kind == kLink && !log_.is_of_0_4()) {
+  if (change.kind == kLink) {
     if (const int error = status(change.text, change.number != 0).error) return -error;
   }
   const FileStatus before = status(change.path, false);
   const bool makes_name = change.kind == kCreateNew || change.kind == kMakeFolder ||
                           change.kind == kLink || change.kind == kSymlink;
   if (makes_name && before.exists()) return -EEXIST;
-  if (change.kind == kRename && before.error == ENOENT && !log_.is_of_0_4()) {
+  if (change.kind == kRename && before.error == ENOENT) {
     // Linux looks for both folders first.
     for (const std::string& path : {change.path, change.text}) {
       const FileStatus folder = status(folder_of(path));
@@ -319,9 +312,9 @@ long FileSystem::await(const Change& change) {
       nodes_.note_renaming(change.path, change.text);
     return *std::exchange(awaited_result_, std::nullopt);
   }
+  require_none_held();
   if (change.kind == kRemove) prepare_loss_of_name(change.path, "");
   if (change.kind == kRename) prepare_loss_of_name(change.text, change.path);
-  require_none_held();
   if (const long failure = foresee_failure(change); failure < 0) {
     nodes_.note_staying();
     return failure;
@@ -344,8 +337,8 @@ void FileSystem::note_closed(const FileNode& file) {
 // A receipt goes by the order of the changes, which must not be that in which threads came.
 void FileSystem::end_superstep() {
   reader_.end_superstep();
-  if (!holds_changes() || log_.is_of_0_4()) return;
-  if (log_.orders_threads()) {
+  if (!holds_changes()) return;
+  if (log_.has_threads()) {
     std::ranges::stable_sort(held_, {}, &Change::path);
     for (Change& change : std::exchange(held_, {})) add_or_join(held_, std::move(change));
     std::ranges::sort(closed_);
@@ -370,7 +363,7 @@ Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
 }
 
 void FileSystem::restore() {
-  written_.restore();
+  snapshots_.restore([&] { written_.restore(); });
   for (FileNode& file : std::views::values(nodes_.all())) nodes_.find_again(file);
   require_no_command_cut_short(books_);
 }
@@ -382,6 +375,7 @@ void FileSystem::prepare_save(bool is_replaying) {
   for (FileNode& file : std::views::values(nodes_.all())) nodes_.bring(file);
   nodes_.prepare_save();
   written_.survey();
+  snapshots_.prepare_save();
   for (FileNode& file : std::views::values(nodes_.all()))
     reader_.prepare_save(file, has_changed(file));
 }

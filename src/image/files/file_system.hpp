@@ -4,6 +4,7 @@
 
 #include "image/files/change_maker.hpp"
 #include "image/files/reading.hpp"
+#include "image/files/snapshots.hpp"
 
 namespace polder::image {
 
@@ -67,7 +68,7 @@ class FileSystem {
   // A save comes after a release, so nothing is held.
   POLDER_FIELDS(written_, maker_, awaited_result_)
   void fields_since_0_4(auto& archive) {
-    archive(nodes_, reader_);
+    archive(nodes_, reader_, snapshots_);
     written_.fields_since_0_4(archive);
   }
 
@@ -87,6 +88,7 @@ class FileSystem {
   FileNodes nodes_;
   FileReader reader_;
   ChangeMaker maker_;
+  SnapshotWatch snapshots_{books_};
   std::vector<Change> held_;
   std::size_t held_bytes_ = 0;
   std::map<std::string, FileNode*> held_files_;  // by path

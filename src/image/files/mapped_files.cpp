@@ -77,8 +77,7 @@ std::vector<std::uint64_t> MappedFiles::find_outdated_parts(Address begin, Range
   if (!disk_.nodes().bring(file) || !file.real || file.is_in_image) return parts;
   const FileStatus now = status_of(file.real);
   if (now == range.compared) return parts;
-  const auto age = std::chrono::system_clock::now().time_since_epoch() -
-                   std::chrono::nanoseconds(now.changed_ns);
+  const std::chrono::nanoseconds age(time_of_day_ns() - now.changed_ns);
   if (age > kGrainOfTimes) range.compared = now;
   const AddressSpace::Opening readable(memory_, begin, range.end);
   const std::string_view mapped(at(begin), range.end - begin);

@@ -135,7 +135,7 @@ void Notebooks::leave_traces(std::span<const Change> changes, core::StepId step)
 }
 
 bool Notebooks::is_traced(std::uint64_t identity) const {
-  return !traces_of_batch_ || std::ranges::count(*traces_of_batch_, identity, &Trace::notebook) > 0;
+  return std::ranges::count(traces_of_batch_, identity, &Trace::notebook) > 0;
 }
 
 void Notebooks::end() {

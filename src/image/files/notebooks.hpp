@@ -77,8 +77,8 @@ class Notebooks {
   std::string start_;  // the folder, if it can be written
   std::string home_;
   NotebookSet known_;
-  std::vector<Trace> earlier_traces_;                  // from other runs
-  std::optional<std::vector<Trace>> traces_of_batch_;  // release 0.4.0 left none
+  std::vector<Trace> earlier_traces_;  // from other runs
+  std::vector<Trace> traces_of_batch_;
   std::set<std::string> looked_at_;
   std::map<std::uint64_t, bool> gone_;
   std::optional<Index> job_save_;

@@ -159,7 +159,7 @@ long FileReader::read(FileNode& file, bool is_own, std::uint64_t offset, std::sp
 }
 
 void FileReader::note_kept(std::uint64_t digest, std::string_view bytes) {
-  if (bytes.size() < kLeastRepeatedBytes || log_.is_of_0_4()) return;
+  if (bytes.size() < kLeastRepeatedBytes) return;
   if (!seen_.insert(digest).second) due_.try_emplace(digest, bytes);
 }
 

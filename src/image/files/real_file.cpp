@@ -51,6 +51,10 @@ FileStatus status_unseen(const std::string& path) {
   return status ? status_in(*status) : FileStatus{errno};
 }
 
+std::int64_t time_of_day_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 std::string folder_of(const std::string& path) {
   const std::size_t slash = path.rfind('/');
   return slash == std::string::npos ? "." : path.substr(0, std::max<std::size_t>(slash, 1));

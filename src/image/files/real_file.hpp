@@ -33,6 +33,7 @@ FileStatus status_of(const Descriptor& file);
 FileStatus status_unseen(const std::string& path);  // and never of the agent's copy
 std::optional<struct stat> stat_unseen(const std::string& path, bool follows_links = true);
 FileStatus fresh_status_of(const std::string& path);  // from the server, and not an NFS cache
+std::int64_t time_of_day_ns();
 std::string folder_of(const std::string& path);
 bool is_within(const std::string& path, const std::string& folder);  // or is that folder
 

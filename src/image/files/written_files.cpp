@@ -1,7 +1,7 @@
 #include "image/files/written_files.hpp"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -61,7 +61,7 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   const bool moves = change.kind == kRename && change.path != change.text;
   if (change.kind == kRemove) forget(change.path);
   if (moves) rename(change.path, change.text, outcome.stamp);
-  if (change.kind == kRemove || moves) removed_[change.path] = outcome.stamp;
+  if (change.kind == kRemove || moves) removed_[change.path] = outcome;
 }
 
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
@@ -182,7 +182,9 @@ void WrittenFiles::mend_snapshot(const std::string& path, File& file) {
 // The last name first, since a folder must be empty.
 void WrittenFiles::repeat_removals() {
   NotebookSet noted;
-  for (const auto& [path, stamp] : std::views::reverse(removed_)) {
+  std::vector<std::string> newer;
+  for (const auto& [path, removal] : std::views::reverse(removed_)) {
+    const Stamp& stamp = removal.stamp;
     const Place found = books_.find(real_path(path, false));
     // The notes may lie above the folder that this host has mounted.
     if (stamp.depth > found.folders_on_mount || books_.has_had(found.path, stamp)) continue;
@@ -192,12 +194,21 @@ void WrittenFiles::repeat_removals() {
     if (now && S_ISDIR(now->st_mode)) {
       ::rmdir(place.path.c_str());
     } else if (now && !is_made_by_another_rank(place)) {
-      move_aside(*place.book, place.path);
+      if (status_of(place.path, false).changed_ns > removal.after.changed_ns) {
+        newer.push_back(path);
+      } else {
+        move_aside(*place.book, place.path);
+      }
     }
     place.book->add({.kind = Note::Kind::kHas, .path = place.path, .since = stamp.moment});
     noted.emplace(place.book->identity(), place.book);
   }
   for (const auto& [identity, book] : noted) book->sync();
+  if (newer.empty()) return;
+  throw UsageError(fmt::format(
+      "the program has removed or renamed {} on another disk, but this machine has got a file of "
+      "that name since. Remove it unless the program is to find it, and resume",
+      fmt::join(newer, ", ")));
 }
 
 void WrittenFiles::bring_folders() {

@@ -78,7 +78,7 @@ class WrittenFiles {
   UndoLog& undo_;
   std::map<std::string, File> files_;
   std::map<std::string, Stamp> folders_;        // with that of the last change in each
-  std::map<std::string, Stamp> removed_;        // or renamed, and not made again
+  std::map<std::string, Outcome> removed_;      // or renamed, and not made again
   std::map<std::uint64_t, std::string> names_;  // by which each real file was last written
   std::uint64_t closed_bytes_ = 0;
 };

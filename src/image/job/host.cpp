@@ -14,6 +14,7 @@ namespace {
 
 // Rises with any change to the saved fields, the observed values or the gate.
 constexpr std::string_view kFormat = "image-3\n";
+// Its observed values are never replayed, since another release counts as a changed program.
 constexpr std::string_view kFormatOf04 = "image-1\n";
 
 // The dynamic loader leaves readings of the processor's clock on the stack, and what it found on
@@ -165,7 +166,7 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       return fail_after_output(at(argument));
     case kCommand: {
       // Or whichever thread makes the next call would pass that boundary.
-      if (rounds_.any(kHolds) && log_.orders_threads()) throw NeedsBoundary{};
+      if (rounds_.any(kHolds) && log_.has_threads()) throw NeedsBoundary{};
       const long status =
           disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
       mapped_.catch_up();
@@ -271,8 +272,8 @@ void Host::await_threads() {
   while (log_.awaits_threads()) let_threads_go_on();
 }
 
-void Host::make_changes(bool leaves_traces, bool is_replaying) try {
-  if (leaves_traces) disk_.leave_traces(rounds_.step());
+void Host::make_changes(bool is_replaying) try {
+  disk_.leave_traces(rounds_.step());
   std::optional<Receipt> earlier;
   if (const auto next = core::next_observed(worker_)) earlier = decode<Receipt>(chars_in(*next));
   if (!earlier) worker_.await_causes();
@@ -285,10 +286,9 @@ void Host::make_changes(bool leaves_traces, bool is_replaying) try {
 void Host::pass_boundary() {
   await_threads();
   disk_.end_superstep();
-  const bool leaves_traces = disk_.holds_changes() && !log_.is_of_0_4();
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
   log_.close(rounds_.step());
-  if (disk_.holds_changes()) make_changes(leaves_traces, is_replaying);
+  if (disk_.holds_changes()) make_changes(is_replaying);
   may_have_mail_ = true;
   rounds_.pass(activity_ | pacing_.before_boundary());
   begin_superstep();

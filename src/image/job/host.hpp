@@ -45,7 +45,7 @@ class Host {
 
   void let_threads_go_on();
   void await_threads();
-  void make_changes(bool leaves_traces, bool is_replaying);
+  void make_changes(bool is_replaying);
   void pass_boundary();
   void begin_superstep();
 

@@ -21,7 +21,6 @@ class ObservedLog {
     kFileContent,
     kErrorOutput,
     kPace,
-    // Release 0.4.0 lacked these. While its values are replayed, each answer is its type's default.
     kFileFacts,
     kTurn,
     kBatch,
@@ -51,7 +50,6 @@ class ObservedLog {
   template <std::invocable Look>
   auto get(const Question& question, Look look) {
     using Value = decltype(look());
-    if (question.topic > Topic::kPace && is_of_0_4()) return Value{};
     if (question.topic == Topic::kFileStatus && has_started_) ++looks_;
     if (is_replaying()) return decode<Value>(next(question));
     Value value = look();
@@ -62,16 +60,15 @@ class ObservedLog {
   // Timing decides in which superstep a thread's call falls. So calls that matter take a *turn*,
   // which a replay grants only in the same superstep, and that lasts until all have been taken.
   void note_threads() { has_threads_ = true; }
-  bool orders_threads() { return has_threads_ && !is_of_0_4(); }
+  bool has_threads() const { return has_threads_; }
   void take_turn(std::uint64_t subject);
-  bool awaits_threads();
+  bool awaits_threads() const { return has_threads_ && has_untaken(); }
   // Counts one thread's wait in this superstep. Throws UsageError if that is far longer than the
   // superstep first took.
   void note_wait(int thread, std::chrono::milliseconds time);
 
   // Whether an earlier process has come to the end of this superstep, or further.
   bool is_replaying();
-  bool is_of_0_4();  // and that process was of this release
   // As when a program spins until a file appears.
   bool has_many_looks() const { return looks_ > 10'000; }
   // Counts bytes that are about to be kept. False once this superstep is over the budget.
@@ -83,8 +80,6 @@ class ObservedLog {
   void close(core::StepId step);
 
  private:
-  enum class Source : std::uint8_t { kFresh, kEarlier, kRelease04 };
-
   struct Answers {
     std::vector<std::string> values;
     std::size_t taken = 0;
@@ -96,18 +91,15 @@ class ObservedLog {
     }
   };
 
-  Source source();
   const std::string& next(const Question& question);
-  bool counts(const Question& question);
-  bool has_untaken();
-  [[noreturn]] void refuse() const;
+  bool counts(const Question& question) const;
+  bool has_untaken() const;
 
   core::Worker& worker_;
   bool has_started_ = false;
   bool has_threads_ = false;
   // The rest is of this superstep.
-  std::optional<Source> source_;
-  bool has_asked_ = false;
+  std::optional<bool> is_replaying_;  // none until it asks
   std::map<Question, Answers> answers_;
   std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::duration first_took_{};

@@ -1,9 +1,12 @@
 // A library to preload. The worker that takes away a file kills or freezes its machine, next to an
 // append. Or it stands still amid the removal of the job's notes, or kills itself after that.
+// Or it finds the disk full, or dies once it has lost the race for a folder.
 #include <dlfcn.h>
+#include <errno.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -19,10 +22,20 @@ static void freeze(void) {
 ssize_t pwritev2(int file, const struct iovec* parts, int count, off_t offset, int flags) {
   ssize_t (*real)(int, const struct iovec*, int, off_t, int) = dlsym(RTLD_NEXT, "pwritev2");
   if (unlink("../die-before") == 0) kill(0, SIGKILL);
+  if (unlink("../fill-before") == 0) return errno = ENOSPC, -1;
   if (unlink("../freeze-before") == 0) freeze();
   const ssize_t written = real(file, parts, count, offset, flags);
   if (unlink("../die-after") == 0) kill(0, SIGKILL);
   return written;
+}
+
+int mkdir(const char* path, mode_t mode) {
+  int (*real)(const char*, mode_t) = dlsym(RTLD_NEXT, "mkdir");
+  const int result = real(path, mode);
+  const int error = errno;
+  if (result < 0 && unlink("../die-as-the-loser") == 0) kill(0, SIGKILL);
+  errno = error;
+  return result;
 }
 
 int remove(const char* path) {

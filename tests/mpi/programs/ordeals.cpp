@@ -170,15 +170,47 @@ void draws_a_seed() {
   if (rank == 0) say(std::stoul(get("seed")) == std::stoul(seed) ? "one seed" : "two seeds");
 }
 
-// Whatever differs there between two executions could end up in a message.
-[[gnu::noinline]] void looks_at_unused_stack() {
-  const auto* top = static_cast<const volatile unsigned long*>(__builtin_frame_address(0));
-  unsigned long sum = 0;
-  for (int word = 16; word < 8000; ++word) sum = sum * 31 + top[-word];
-  const std::string digest = std::to_string(sum % 1000000 + 1000000);
-  if (rank == 0) put("stack", digest);
+void appends() {
+  if (rank == 0) put("log", "a", O_APPEND);
+  gate("start");
+  if (rank == 0) put("log", "b", O_APPEND), put("restart", "old");
+  meet();
+  if (rank == 0) put("restart", "new");
   gate("fault");
-  if (rank == 0) say(get("stack") == digest ? "alike" : "unlike");
+  if (rank == 0) say(get("log") + get("restart"));
+}
+
+void races_for_a_lock() {
+  int winners = mkdir("lock", 0700) == 0;
+  MPI_Allreduce(MPI_IN_PLACE, &winners, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  if (rank == 0) say(winners);
+}
+
+// Ranks that talk in turn are paced, and changing peers make the pacer free what it has learnt.
+void looks_at_freed_memory() {
+  constexpr int kRanks = 5, kSends = 12;
+  static volatile unsigned long* blocks[250][kSends];
+  void* (*const volatile allocate)(std::size_t) = std::malloc;
+  unsigned long sum = 0;
+  const auto send = [](int to) { MPI_Send(nullptr, 0, MPI_INT, to % kRanks, 0, MPI_COMM_WORLD); };
+  const auto receive = [](int from) {
+    MPI_Recv(nullptr, 0, MPI_INT, from % kRanks, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  };
+  for (auto& of_step : blocks) {
+    if (rank > 0) receive(rank - 1);
+    if (rank + 1 < kRanks) send(rank + 1);
+    for (auto& block : of_step) {
+      block = static_cast<unsigned long*>(allocate(64));
+      for (int word = 0; word < 8; ++word) sum = sum * 31 + block[word];
+    }
+    int distances[kSends];
+    for (int& distance : distances) distance = 1 + std::rand() % 4, send(rank + distance);
+    for (const int distance : distances) receive(rank + kRanks - distance);
+  }
+  const std::string digest = std::to_string(sum % 1000000007 + 1000000000);
+  if (rank == 0) put("digest", digest);
+  gate("fault");
+  if (rank == 0) say(get("digest") == digest ? "alike" : "unlike");
 }
 
 void times_itself() {
@@ -205,7 +237,7 @@ void leaves_a_command_running() {
 
 void echoes_settings() {
   gate("fault");
-  if (rank == 0) say(get(STDIN_FILENO) + get("input"));
+  if (rank == 0) put("settings", get(STDIN_FILENO) + get("input")), say(get("settings"));
 }
 
 }  // namespace
@@ -230,7 +262,9 @@ int main(int count, char** words) {
                    CASE(reads_in_threads),
                    CASE(commands_beside_openmp),
                    CASE(draws_a_seed),
-                   CASE(looks_at_unused_stack),
+                   CASE(appends),
+                   CASE(races_for_a_lock),
+                   CASE(looks_at_freed_memory),
                    CASE(times_itself),
                    CASE(runs_a_slow_command),
                    CASE(leaves_a_command_running),

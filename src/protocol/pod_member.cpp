@@ -609,8 +609,11 @@ void PodMember::close(const Ending& ending) {
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
+  // A failure that advises a resume allows one. A new job would change the program's files twice.
+  const bool advises_resume = ending.reason.find(", and resume") != std::string::npos;
+  if (outcome == Outcome::kFailed && advises_resume) last.finished = false;
   if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
-  last.has_failed = outcome == Outcome::kFailed;
+  last.has_failed = outcome == Outcome::kFailed && !advises_resume;
   last.was_stopped = ending.was_saved_first;
   last.printed_bytes = std::max(last.printed_bytes, ending.printed_bytes);
   disk_recorder_.write(std::move(last));

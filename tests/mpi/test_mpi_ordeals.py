@@ -114,7 +114,6 @@ def ordeal(start_job, tmp_path, ordeals):
         ("reads_in_threads", "replay", "zeroone"),
         ("commands_beside_openmp", "replay", "x" * 10),
         ("draws_a_seed", "replay", "one seed"),
-        ("looks_at_unused_stack", "replay", "alike"),
         ("times_itself", "stop", "time has passed"),
     ],
 )

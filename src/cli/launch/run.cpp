@@ -175,8 +175,8 @@ std::string last_words(const Ending& ending, const RunOptions& options) {
 
 int run_job(RunOptions options) {
   raise_descriptor_limit();
-  const Descriptor input =
-      options.job_directory ? Descriptor() : offer_standard_input(launches_remotely(options));
+  const auto input = options.job_directory ? renew_offer_of_standard_input()
+                                           : offer_standard_input(launches_remotely(options));
   catch_signals();
   if (launches_locally(options) || launches_remotely(options))
     spare_job_of_this_allocation(options);

@@ -195,7 +195,9 @@ void WrittenFiles::repeat_removals() {
       ::rmdir(place.path.c_str());
     } else if (now && !is_made_by_another_rank(place)) {
       if (status_of(place.path, false).changed_ns > removal.after.changed_ns) {
-        newer.push_back(path);
+        const std::string asked = fmt::format("{}-{}", mark_of_refusal(place), stamp.moment.of_job);
+        if (!stat_unseen(asked)) newer.push_back(path);
+        create_unseen(asked);
       } else {
         move_aside(*place.book, place.path);
       }

@@ -29,9 +29,9 @@ ssize_t pwritev2(int file, const struct iovec* parts, int count, off_t offset, i
   return written;
 }
 
-int mkdir(const char* path, mode_t mode) {
-  int (*real)(const char*, mode_t) = dlsym(RTLD_NEXT, "mkdir");
-  const int result = real(path, mode);
+int mkdirat(int folder, const char* path, mode_t mode) {
+  int (*real)(int, const char*, mode_t) = dlsym(RTLD_NEXT, "mkdirat");
+  const int result = real(folder, path, mode);
   const int error = errno;
   if (result < 0 && unlink("../die-as-the-loser") == 0) kill(0, SIGKILL);
   errno = error;

@@ -189,7 +189,7 @@ void races_for_a_lock() {
 // Ranks that talk in turn are paced, and changing peers make the pacer free what it has learnt.
 void looks_at_freed_memory() {
   constexpr int kRanks = 5, kSends = 12;
-  static volatile unsigned long* blocks[250][kSends];
+  static volatile unsigned long* blocks[500][kSends];
   void* (*const volatile allocate)(std::size_t) = std::malloc;
   unsigned long sum = 0;
   const auto send = [](int to) { MPI_Send(nullptr, 0, MPI_INT, to % kRanks, 0, MPI_COMM_WORLD); };
@@ -207,6 +207,7 @@ void looks_at_freed_memory() {
     for (int& distance : distances) distance = 1 + std::rand() % 4, send(rank + distance);
     for (const int distance : distances) receive(rank + kRanks - distance);
   }
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_UNSIGNED_LONG, MPI_BXOR, MPI_COMM_WORLD);
   const std::string digest = std::to_string(sum % 1000000007 + 1000000000);
   if (rank == 0) put("digest", digest);
   gate("fault");

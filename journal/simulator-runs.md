@@ -99,4 +99,17 @@ We traced only seeds below 200340000. The later ones about saves, observed value
 
 A seed that passes after a change is weak evidence, since its schedule may have shifted. 200149587 passed with no mend at all.
 
+### Traced since
+
+| seed | finding |
+|---|---|
+| 200149587 | [A bug](bugs/finished-job-hides-the-only-record-of-a-saved-one.md), mended. |
+| 200940775 | [A bug](bugs/drained-machine-leaves-with-a-neighbours-third-copy.md), mended. |
+| 200008886 | [A bug](bugs/stop-settles-for-a-line-before-printed-ones.md), mended. |
+| the nine segmentation faults | Mended as above, with `NextView.LeavesALastMachineItsSeatsIfNobodyCanTakeThem`. |
+| 200953348 | A wrong check. The only disk with a former seat's file stayed away, and the check took a regrouped seat of the same number for it. It now tells numbers of seats apart. |
+| 200780686, 200869690, 200949995 | A wrong check. Each resume had only a shorter cause log than its records marked, and gave the notice that its lines replace the earlier ones. Only the simulator knew that no line rested on the lost part. The check now allows that, with the notice, if no seated disk or archive reaches the mark. |
+| 200773028 | Still fails. A cut-off leader named a pod's save in an event, and the pod then lost two of its three machines. The third rebuilt it from the start, with the right result, where the check asks for a halt. |
+| 200558227 | Still fails. An unprotected job began again on another number of machines, and gave the notice before it repeated its lines. |
+
 One calm run on 448 real machines halted at its end, because the root asked one seat for a tally for 60 s. Reading the barrier and the links did not find the cause.

@@ -4,6 +4,13 @@ namespace polder::sim {
 
 // With more runs and a later save than any job of a schedule has.
 void hand_out_foreign_disks(World& world, Random& random, JobId stranger) {
+  // Each was lent to its job after the schedule's had begun, and was taken by --start-over.
+  Retirements lenders;
+  for (const Host& host : world.hosts) {
+    const std::optional<DiskRecord>& record = host.disk.record;
+    if (record && !record->ids.empty() && record->job_save > Superstep{})
+      lenders[record->job] = {run_after(0, 0)};
+  }
   for (Host& host : world.hosts) {
     if (host.disk.record || !host.disk.files.empty() || !random.percent(30)) continue;
     host.disk.record = {.job = stranger,
@@ -11,7 +18,9 @@ void hand_out_foreign_disks(World& world, Random& random, JobId stranger) {
                         .fingerprint = {{"program", "another"}},
                         .job_save = Superstep{1000},
                         .finished = stranger == kFinishedStranger,
-                        .seat_count = world.settings.machines};
+                        .seat_count = world.settings.machines,
+                        .retired_at = lenders};
+    for (const auto& [job, seen] : lenders) host.disk.record->retired.push_back(job);
   }
 }
 

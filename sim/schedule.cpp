@@ -207,13 +207,17 @@ class Schedule : Observer {
     }
   }
 
-  // The ordinal of each seat's. A halt's saves need one of the two disks of every seat.
-  std::map<Seat, std::uint64_t> newest_files_on(const std::vector<Host*>& hosts) const {
-    std::map<Seat, std::uint64_t> newest;
+  // The ordinal of each seat's, for each number of seats. A halt's saves need one of the two disks
+  // of every seat.
+  using NewestFiles = std::map<std::pair<std::size_t, Seat>, std::uint64_t>;
+  NewestFiles newest_files_on(const std::vector<Host*>& hosts) const {
+    NewestFiles newest;
     for (const Host* host : hosts) {
       for (const Disk::File& held : host->disk.files) {
         const SaveFile& file = held.name;
-        if (file.job == job_) newest[file.seat] = std::max(newest[file.seat], ordinal(file.save));
+        if (file.job != job_) continue;
+        std::uint64_t& order = newest[{file.seat_count, file.seat}];
+        order = std::max(order, ordinal(file.save));
       }
     }
     return newest;
@@ -227,7 +231,7 @@ class Schedule : Observer {
       host.refuses = true;
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
-    const std::map<Seat, std::uint64_t> newest_files = newest_files_on(hosts);
+    const NewestFiles newest_files = newest_files_on(hosts);
     const std::size_t machines = world_.settings.machines;
     std::vector<Host*> late(
         hosts.begin() + (all_hosts ? std::ssize(hosts) : static_cast<std::ptrdiff_t>(machines)),

@@ -13,6 +13,12 @@ namespace {
 // How long before its loss a root may have printed a line that is printed again.
 constexpr Duration kLastLines = 1s;
 
+bool begins_by_the_origins(const CauseLog& log, const Plan& plan) {
+  return std::ranges::all_of(log.pods, [&](const auto& pod) {
+    return pod.second.from <= plan.origins.at(index(pod.first)).position.ordinal();
+  });
+}
+
 }  // namespace
 
 OutputCheck::OutputCheck(World& world, const Ledger& ledger,
@@ -76,9 +82,7 @@ bool OutputCheck::has_causes(const Disk& disk, const Shown& shown) const {
   const Plan& plan = *ledger_.plan();
   return std::ranges::any_of(disk.causes, [&](const CauseLog& log) {
     return log.job == shown.job && log.run >= shown.run && log.round >= shown.round &&
-           std::ranges::all_of(log.pods, [&](const auto& pod) {
-             return pod.second.from <= plan.origins.at(index(pod.first)).position.ordinal();
-           });
+           begins_by_the_origins(log, plan);
   });
 }
 
@@ -91,10 +95,32 @@ bool OutputCheck::knows_of(const Shown& shown) const {
   });
 }
 
+// Whether a record here says that output may rest on a longer log than any that is here. Nobody can
+// then tell that a shorter one has the causes of all that was in fact shown.
+bool OutputCheck::lacks_marked_causes(const Plan& plan) const {
+  NamedEntry mark;
+  NamedEntry longest;
+  const auto look_at = [&](const Disk& disk, bool is_seated) {
+    if (disk.record && disk.record->job == plan.job &&
+        disk.record->entries.contains(kShownCausesEntry))
+      mark = std::max(mark, disk.record->entries.at(kShownCausesEntry));
+    for (const CauseLog& log : disk.causes) {
+      if (is_seated && log.job == plan.job && begins_by_the_origins(log, plan))
+        longest = std::max(longest, {log.run, log.extent().mark().value});
+    }
+  };
+  for (const Host& host : world_.hosts) {
+    if (host.agent) look_at(host.disk, ledger_.pod_of(*host.agent).has_value());
+  }
+  if (world_.archive && world_.archive->record) look_at(*world_.archive, true);
+  return longest < mark;
+}
+
 // A spare may have come after the plan was drawn up. But a plan that knows of the lines and lets
 // them stand relies on that spare's log, and is held to it.
 bool OutputCheck::can_replay(const Plan& plan, const Shown& shown) const {
   if (world_.settings.accept_older_save || !plan.link.descends_from(shown.run)) return false;
+  if (plan.prints_again && lacks_marked_causes(plan)) return false;
   if (world_.archive && world_.archive->record && has_causes(*world_.archive, shown)) return true;
   const bool counts_spares = knows_of(shown) && !plan.may_differ;
   return std::ranges::any_of(world_.hosts, [&](const Host& host) {

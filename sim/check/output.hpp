@@ -38,6 +38,7 @@ class OutputCheck : public Observer {
   std::vector<Printing> inherited_by(const Plan& plan) const;
   bool has_causes(const Disk& disk, const Shown& shown) const;
   bool knows_of(const Shown& shown) const;
+  bool lacks_marked_causes(const Plan& plan) const;
   bool can_replay(const Plan& plan, const Shown& shown) const;
   void check_causes(const Agent& root, Round round);
   void follow_resume(const Plan& plan);

@@ -246,10 +246,13 @@ void Agent::carry_out(effect::WriteRecord& write) {
 }
 
 void Agent::carry_out(effect::WriteCauses& write) {
-  use_disk([this, write = std::move(write)] {
+  const std::vector<PodStatus> pods =
+      write.is_for_archive && world_.archive ? status().pods : std::vector<PodStatus>();
+  const ViewNumber view = pods.empty() ? ViewNumber{} : pods.front().view.number;
+  use_disk([this, view, write = std::move(write)] {
     if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});
     host_.disk.write(write);
-    if (write.is_for_archive && world_.archive) world_.archive->write(write);
+    if (write.is_for_archive && world_.archive) world_.archive->write(write, view);
     post(input::CausesWritten{});
   });
 }

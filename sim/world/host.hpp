@@ -36,18 +36,24 @@ struct Disk {
   }
 
   // Until a job save has passed, a log of the same run may go further than the one that begins.
-  void write(const effect::WriteCauses& write) {
+  // In the archive, a root leaves the logs of later views alone.
+  void write(const effect::WriteCauses& write, ViewNumber view = {}) {
     using enum effect::WriteCauses::Mode;
     const CauseLog& log = write.log;
+    const bool is_overtaken =
+        std::pair(log.run, view) < last_writer && log.run == last_writer.first;
+    if (!is_overtaken) last_writer = {log.run, view};
     std::erase_if(causes, [&](const CauseLog& other) {
       if (other.job != log.job || other.run < log.run) return write.mode != kAppend;
-      return other.run == log.run && (write.mode == kReplace || write.mode == kErase);
+      return other.run == log.run &&
+             ((write.mode == kReplace && !is_overtaken) || write.mode == kErase);
     });
     if (write.mode != kErase) add_to(causes, log);
   }
 
   std::vector<File> files;
   std::vector<CauseLog> causes;
+  std::pair<std::uint64_t, ViewNumber> last_writer;  // of those
   std::optional<DiskRecord> record;
   bool full = false;
   Time hung_until;

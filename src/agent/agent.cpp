@@ -59,7 +59,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
           !(ending && ending->outcome == Outcome::kUnknown))
         ++options.resume_attempts;
       own_run = driver.run_id();
-      options.settings.accept_older_save = false;
+      if (!options.settings.first_run) options.settings.first_run = {*job, *own_run};
     }
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
     quarantine.note_exit(driver.sickness(), evicted.has_value(), Time::clock::now());
@@ -69,7 +69,6 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     } else if (is_resumable(*ending) && options.resume_attempts > 0) {
       reporter.say(fmt::format(
           "{}{}. Resuming", ending->outcome == Outcome::kHalted ? "halted: " : "", ending->reason));
-      if (driver.job()) forget_acceptance(options.settings);
       --options.resume_attempts;
       options.is_resume_attempt = true;
     } else {

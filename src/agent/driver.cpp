@@ -12,11 +12,14 @@
 #include "agent/outdated_jobs.hpp"
 #include "agent/signals.hpp"
 #include "agent/watches/hung_disks.hpp"
+#include "model/codec.hpp"
 #include "os/net/address.hpp"
 #include "os/net/stripes.hpp"
 #include "os/process/spawn.hpp"
 #include "os/process/thread_time.hpp"
+#include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/ownership.hpp"
+#include "protocol/messages/keys.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/store/store_letters.hpp"
 #include "protocol/timer.hpp"
@@ -47,16 +50,19 @@ constexpr std::size_t kMaxPeers = 16;
 // The cut that halted a job has already lasted for one cut-off time.
 constexpr int kCutOffsInAnAttempt = 5;
 
+// The founder that has claimed the archive may be of this very store, and its plan then comes soon.
+constexpr Duration kWaitForAPlan = 5s;
+
 Time clock() { return std::chrono::steady_clock::now(); }
 
 std::optional<Archive> archive_of(const AgentOptions& options) {
   if (options.archive.empty()) return std::nullopt;
-  return Archive(options.archive, options.settings.start_over);
+  return Archive(options.archive);
 }
 
 }  // namespace
 
-Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
+Driver::Driver(AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
                Reporter& reporter, const CpuProbe* cpu_probe)
     : options_(options),
       self_(std::move(self)),
@@ -85,6 +91,9 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
     disk_.offer_to(self_);
     read_causes(options.directory, self_.causes);
     mark_own_job_if_outdated(self_, options, reporter);
+    const bool has_halted = !std::ranges::all_of(self_.files, is_line, &SaveFile::save);
+    self_.has_nothing_to_accept =
+        has_halted && self_.record && has_nothing_to_accept(*self_.record, options);
   }
   connect();
 }
@@ -92,12 +101,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
 void Driver::connect() {
   ControlHandlers handlers{
       .joined = [this](bool founder) { on_joined(founder); },
-      .changed =
-          [this](StoreEntry entry) {
-            has_news_ = true;
-            inputs_.hear(entry);
-            on_input(input::StoreChanged{std::move(entry)});
-          },
+      .changed = std::bind_front(&Driver::hear, this),
       .waiting =
           [this](std::string reason) {
             holdup_ = std::move(reason);
@@ -247,6 +251,17 @@ void Driver::on_joined(bool founder) {
   advance();
 }
 
+void Driver::hear(StoreEntry entry) {
+  if (entry.key == keys::kPlan && has_one_time_flags(options_.settings)) {
+    const auto plan = decode<Plan>(entry.value);
+    has_unused_flags_ = !are_flags_used(options_.settings, plan.job, plan.entries);
+    if (!has_unused_flags_) drop_one_time_flags(options_.settings);
+  }
+  has_news_ = true;
+  inputs_.hear(entry);
+  on_input(input::StoreChanged{std::move(entry)});
+}
+
 void Driver::on_frame(Frame frame) {
   if (store::is_store_letter(frame)) return control_->receive(frame);
   on_input(input::Received{std::move(frame)});
@@ -259,6 +274,12 @@ void Driver::on_refused(const std::string& peer) {
 
 void Driver::on_input(Input input) {
   if (!machine_ || exit_began_) return;
+  // A worker that sends a round has taken up its save, with all that was accepted.
+  if (const auto* said = has_unused_flags_ ? std::get_if<input::WorkerSaid>(&input) : nullptr;
+      said && std::holds_alternative<from_worker::Send>(said->message)) {
+    has_unused_flags_ = false;
+    machine_->handle(input::EntrySet{kFlagsUsedEntry, {run_id()}}, clock());
+  }
   machine_->handle(std::move(input), clock());
   advance_soon();
 }
@@ -437,9 +458,38 @@ void Driver::perform(effect::TellWorker effect) {
   workers_.tell(effect.rank, std::move(effect.message));
 }
 
+void Driver::perform(effect::WriteCauses effect) {
+  if (effect.is_for_archive && effect.mode != effect::WriteCauses::Mode::kAppend) {
+    const Status status = machine_->status();
+    if (!status.pods.empty()) causes_.note_root_view(status.pods.front().view.number);
+  }
+  causes_.perform(std::move(effect));
+}
+
 void Driver::perform(effect::Transact effect) {
-  control_->transact(std::move(effect.transaction),
-                     [this](bool) { on_input(input::StoreAnswered{}); });
+  if (options_.archive.empty() || !effect.transaction.put.contains(keys::kPlan))
+    return transact(std::move(effect.transaction));
+  if (!std::exchange(is_claiming_, true))
+    disk_.claim_archive(std::bind_front(&Driver::on_claim, this, std::move(effect.transaction)));
+}
+
+void Driver::on_claim(Transaction plan, bool is_taken) {
+  is_claiming_ = false;
+  if (exit_began_ || job()) return;
+  if (!is_taken) {
+    outbid_since_ = outbid_since_.value_or(clock());
+    if (clock() < *outbid_since_ + kWaitForAPlan) return;
+    const Ending halt{
+        .outcome = Outcome::kHalted,
+        .reason = fmt::format("another run has taken over --archive {}", options_.archive.string()),
+        .was_before_a_run = true};
+    plan.put = {{keys::kEnding, encode(halt).header}};
+  }
+  transact(std::move(plan));
+}
+
+void Driver::transact(Transaction transaction) {
+  control_->transact(std::move(transaction), [this](bool) { on_input(input::StoreAnswered{}); });
 }
 
 void Driver::perform(effect::ListStore effect) {

@@ -27,9 +27,9 @@ struct Eviction {
 class Driver {
  public:
   // What is on the disk is added to `self`, unless this machine was just evicted. `cpu_probe` may
-  // be null.
-  Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
-         Reporter& reporter, const CpuProbe* cpu_probe);
+  // be null. It drops the one-time flags from `options` if a run has used them.
+  Driver(AgentOptions& options, Volunteer self, std::optional<Eviction> evicted, Reporter& reporter,
+         const CpuProbe* cpu_probe);
 
   // Returns the protocol's last word: see effect::Exit.
   std::optional<Ending> run();
@@ -59,6 +59,9 @@ class Driver {
   void await_turn(Time due);
   void on_turn();
   void transmit(effect::Transmit effect);
+  void transact(Transaction transaction);
+  void on_claim(Transaction plan, bool is_taken);
+  void hear(StoreEntry entry);
   void heed_signals();
   void give_up_if_the_run_is_gone();
   bool may_exit(Time now) const;
@@ -71,7 +74,7 @@ class Driver {
   void perform(effect::Transact effect);
   void perform(effect::ListStore effect);
   void perform(effect::ChooseKeepers effect);
-  void perform(effect::WriteCauses effect) { causes_.perform(std::move(effect)); }
+  void perform(effect::WriteCauses effect);
   void perform(effect::Print effect) { output_.perform(std::move(effect)); }
   void perform(effect::DeliverResults effect) { results_.value().perform(effect); }
   void perform(effect::Note effect);
@@ -82,7 +85,7 @@ class Driver {
   }
   void perform(auto disk_effect) { disk_.perform(std::move(disk_effect)); }
 
-  const AgentOptions& options_;
+  AgentOptions& options_;
   Volunteer self_;
   std::optional<Eviction> evicted_;
   Reporter& reporter_;
@@ -108,6 +111,9 @@ class Driver {
   bool advance_is_due_ = false;
   bool has_written_all_ = false;
   bool was_abandoned_ = false;
+  bool is_claiming_ = false;
+  std::optional<Time> outbid_since_;  // for the archive
+  bool has_unused_flags_ = false;
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;

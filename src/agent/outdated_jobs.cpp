@@ -135,4 +135,9 @@ void mark_archived_job_if_outdated(Volunteer& self, const AgentOptions& options,
   mark_if_outdated(self, *archived, self.archived.files, options.archive, options, reporter);
 }
 
+bool has_nothing_to_accept(const DiskRecord& record, const AgentOptions& options) {
+  return (options.settings.accept_changed_program || options.settings.accept_changed_inputs) &&
+         !find_changed_input(options.directory, record, options.program);
+}
+
 }  // namespace polder

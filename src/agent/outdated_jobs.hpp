@@ -13,4 +13,7 @@ void mark_own_job_if_outdated(Volunteer& self, const AgentOptions& options, Repo
 void mark_archived_job_if_outdated(Volunteer& self, const AgentOptions& options,
                                    Reporter& reporter);
 
+// As in Volunteer.
+bool has_nothing_to_accept(const DiskRecord& record, const AgentOptions& options);
+
 }  // namespace polder

@@ -324,7 +324,7 @@ void Machine::Parts::begin(Plan plan) {
                             .printed = plan.printed,
                             .last_line = plan.last_line,
                             .saved = origin,
-                            .recorded = plan.job_save,
+                            .recorded = plan.archived_save.value_or(plan.job_save),
                             .voters = plan.voters,
                             .heirs = plan.heirs});
   take_newer(context_.entries, plan.entries);

@@ -605,7 +605,8 @@ void PodMember::stop_workers() {
 void PodMember::close(const Ending& ending) {
   const Outcome outcome = ending.outcome;
   stop_workers();
-  const bool nothing_to_resume = context_.decisions.job_save == Superstep{} && !ending.was_alone;
+  const bool nothing_to_resume = context_.decisions.job_save == Superstep{} &&
+                                 context_.plan->link.sources.empty() && !ending.was_alone;
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);

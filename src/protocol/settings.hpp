@@ -53,6 +53,9 @@ struct Settings {
   // A message takes no more observed values once it has this many bytes of them.
   std::size_t observed_part_bytes = std::size_t{256} << 10;
 
+  std::optional<std::pair<JobId, std::uint64_t>> first_run;  // of this command, once that is over
+  // The last job save that the launcher has heard of from other hosts. No resume goes behind it.
+  std::optional<std::pair<JobId, Superstep>> reported_save;
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit
@@ -80,13 +83,5 @@ inline constexpr unsigned kMaxOverload = 4;
 
 // Throws UsageError if the shape cannot be seated and protected on that many machines.
 void check(const Settings& settings);
-
-// For the next attempt. The disks know which versions and which history a run has taken, and no
-// others are accepted.
-inline void forget_acceptance(Settings& settings) {
-  settings.accept_changed_program = false;
-  settings.accept_changed_inputs = false;
-  settings.resume_from.clear();
-}
 
 }  // namespace polder

@@ -66,5 +66,22 @@ TEST_F(CauseFilesTest, ARunRemovesEarlierRunsLogsAndNoLaterOnes) {
   EXPECT_TRUE(fs::is_empty(disk_));
 }
 
+TEST_F(CauseFilesTest, ARootThatWakesLeavesItsSuccessorsLog) {
+  const auto write_as_root = [&](std::uint32_t view, Mode mode, CauseLog log) {
+    write_causes(disk_, MachineId{9 - view}, {mode, std::move(log)}, ViewNumber{view});
+  };
+  write_as_root(1, Mode::kBegin, log_of(7, 0, 5));
+  write_as_root(0, Mode::kReplace, log_of(7, 0, 2));
+  EXPECT_EQ(read(), std::vector{log_of(7, 0, 5)});
+  write_as_root(1, Mode::kReplace, log_of(7, 0, 6));
+  EXPECT_EQ(list_directory(disk_ / kCausesFolder).size(), 1);
+}
+
+TEST_F(CauseFilesTest, ARunLeavesTheLogOfOneThatItHasNotSeen) {
+  for (const std::uint64_t digest : {1, 2})
+    write(Mode::kBegin, log_of(run_after(1, digest << 60), 0, 1));
+  EXPECT_EQ(read().size(), 2);
+}
+
 }  // namespace
 }  // namespace polder

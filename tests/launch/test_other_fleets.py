@@ -69,6 +69,22 @@ def test_more_hosts_and_then_fewer_find_the_newest_disks(launch, ticker):
     assert lines + ticker.finish(launch("abc")) == ticker.LINES
 
 
+def test_added_hosts_hide_no_disk_of_the_others(launch, ticker):
+    lines = halt(launch("abc", "--machines 6 --scratch scratch"))
+    lines += halt(launch("defab", "--scratch scratch"))
+    assert lines == ticker.LINES[: len(lines)]
+
+
+def test_stale_hosts_do_not_go_behind_the_save_that_the_launcher_reported(lab, launch, ticker):
+    options = "--scratch scratch --cut-off-after 5"
+    archived = f"--scratch scratch --archive {lab.shared}/archive"
+    lines = halt(launch("abc", archived)) + halt(launch("def", archived))
+    ticker.release()
+    refused = launch("abc", options).finish()
+    assert (refused.status, refused.stdout) == (2, "") and "--accept-older-save" in refused.stderr
+    assert lines + ticker.finish(launch("def", "--scratch scratch")) == ticker.LINES
+
+
 def test_a_job_moves_between_one_host_and_several(launch, ticker):
     lines = halt(launch(""))
     lines += halt(launch("abc"))

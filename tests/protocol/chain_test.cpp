@@ -43,7 +43,8 @@ class Chains : public testing::Test {
   std::variant<KeepWaiting, Plan, Ending> draw(Disks offered) {
     for (int number = 0; Volunteer & disk : offered) {
       disk.member = machine(number++);
-      disk.fingerprint = {{"program", program}};
+      disk.fingerprint = {{"program", program}, {"arguments", arguments}};
+      disk.start_over = settings.start_over;
       disk.resume_from = resume_from;
       disk = abridged(disk);
     }
@@ -71,7 +72,9 @@ class Chains : public testing::Test {
           .first_seat_count = kSeats,
           .voters = drawn.voters,
           .ids = {machine(number++).id},
+          .retired = drawn.retired,
           .link = drawn.link};
+      disk.record->retired_at = drawn.retired_at;
       if (work.job_save > 0) disk.files.clear();
       for (const Seat seat : Range<Seat>{{}, kSeats}) {
         const std::uint64_t parent = drawn.link.accepts_a_change ? 0 : drawn.link.parent;
@@ -102,6 +105,7 @@ class Chains : public testing::Test {
   std::mt19937_64 random{1};
   Settings settings{.shape = Shape::parse("1x3"), .machines = kSeats};
   std::string program = "first";
+  std::string arguments = "long";
   std::string resume_from;
   Disks disks{kSeats};
 };
@@ -325,6 +329,66 @@ TEST_F(Chains, ARecordIsBoundedAndAnOfferIsBrief) {
   disks[0].record->ids = {MachineId{99}};
   EXPECT_LT(size_of(abridged(disks[0])), 1000);
   EXPECT_THAT(refusal(disks + earliest), HasSubstr("2 histories")) << "nothing is guessed";
+}
+
+class LentDisks : public Chains, public testing::WithParamInterface<const char*> {
+ protected:
+  // Returns the first disk, once a job with those arguments has taken it and finished.
+  Disks lend(const std::string& to) {
+    Disks theirs = Disks{disks[0]} + Disks(2);
+    const std::string own = std::exchange(arguments, to);
+    settings.start_over = true;
+    run(theirs, {});
+    settings.start_over = false;
+    arguments = own;
+    theirs[0].record->finished = true;
+    theirs[0].files.clear();
+    disks[0] = {};
+    return {theirs[0]};
+  }
+};
+
+TEST_P(LentDisks, EndNoJobThatHasSavedSince) {
+  const Disks lent = lend(GetParam());
+  const std::string name = run(disks, {20});
+  disks[1] = disks[2] = {};  // so that its voters do not speak for it
+  settings.without_majority = true;
+  if (GetParam() == arguments) {
+    EXPECT_THAT(refusal(disks + lent), HasSubstr(name));
+    resume_from = name;
+  }
+  EXPECT_EQ(start(disks + lent), 20);
+}
+
+TEST_P(LentDisks, NorOneThatStillHasItsVoters) {
+  const Disks lent = lend(GetParam());
+  if (GetParam() == arguments) resume_from = name_of_run(disks[1].record->run);
+  EXPECT_EQ(start(disks + lent), 10);
+}
+
+TEST_P(LentDisks, FreeNoLateDiskWithALaterSave) {
+  const Disks lent = lend(GetParam());
+  run(disks, {20});
+  arguments = "third";
+  EXPECT_TRUE(reason_to_stay_out(plan(lent + Disks(2)), disks[1]));
+}
+
+INSTANTIATE_TEST_SUITE_P(To, LentDisks, testing::Values("short", "long"));
+
+TEST_F(Chains, AFailedResumeKeepsTheHaltsSavesThatItBeganWith) {
+  disks = Disks(kSeats);
+  run(disks, {.halt_save = 41});
+  run(disks, {});
+  for (Volunteer& disk : disks) disk.record->has_failed = true;
+  EXPECT_EQ(start(disks), 41);
+}
+
+TEST_F(Chains, AnyNumberOfHaltsLeavesTheJobSaveNamed) {
+  for (std::uint64_t save = 11; save < 30; ++save) run(disks, {save});
+  for (std::uint64_t halt = 30; halt < 70; ++halt) run(disks, {.halt_save = halt});
+  program = "patched";
+  settings.accept_changed_program = true;
+  EXPECT_EQ(start(disks), 29);
 }
 
 }  // namespace

@@ -527,7 +527,7 @@ TEST_F(Planner, LeavesAJobStoppedIfAllAgentsAreFromBeforeTheStop) {
 
 TEST_F(Planner, StartsOverOnlyOnce) {
   save_job_at(10);
-  volunteers[0].start_over = true;
+  start_over();
   EXPECT_EQ(std::get<Plan>(draw()).retired, std::vector{kOldJob});
   volunteers[1].own_job = kNewJob;
   EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob) << "no disk has the new job yet";
@@ -661,6 +661,46 @@ TEST_F(Planner, StartsAnewAfterAFinishedJobOnlyIfItIsAnother) {
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
   for (Volunteer& disk : volunteers) disk.fingerprint["arguments"] = "other";
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{});
+}
+
+TEST_F(Planner, StartsOverOnlyIfAllWhoHoldTheSaveWereToldTo) {
+  save_job_at(10);
+  add_blank({6});
+  volunteers[6].start_over = true;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10}) << "that spare has waited since";
+  volunteers[0].start_over = true;
+  EXPECT_THAT(refusal(), HasSubstr("m0 was given --start-over, but m1 was not"));
+}
+
+TEST_F(Planner, DemandsAMajorityOnOneRecordBesideTheDisksOfAFinishedJob) {
+  save_job_at(0);
+  wipe({1, 2, 3, 4, 5});
+  volunteers[0].files.clear();
+  DiskRecord& other = volunteers[2].record.emplace(stranger(true));
+  other.fingerprint = {{"program", "b"}};
+  other.voters.present = ids_of({20});
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+}
+
+TEST_F(Planner, WaitsForAHaltsSavesAlthoughSparesHaveCome) {
+  save_job_at(10);
+  volunteers[0].files.push_back(volunteers[5].files.front());
+  for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);
+  EXPECT_EQ(std::get<Plan>(draw(0s)).superstep, Superstep{18});
+  wipe({5});
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(30s)));
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+  settings.resumes_by_itself = true;
+  EXPECT_EQ(std::get<Plan>(draw(4s)).superstep, Superstep{10});
+}
+
+TEST_F(Planner, KeepsAHaltsSavesFromAnotherJob) {
+  const Plan blank = std::get<Plan>(draw());
+  save_job_at(0);
+  volunteers[0].files.clear();
+  EXPECT_FALSE(reason_to_stay_out(blank, volunteers[0]));
+  halt_at(Pod{0}, 18, 18);
+  EXPECT_TRUE(reason_to_stay_out(blank, volunteers[0]));
 }
 
 }  // namespace

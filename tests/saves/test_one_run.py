@@ -223,6 +223,22 @@ def test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive(fleet, tmp_path)
     assert again.wait_for(lambda status: status["resumed_from"])["resumed_from"] == saved
 
 
+def test_a_side_that_has_read_the_archive_begins_no_run_beside_another(fleet, start_job, tmp_path):
+    fleet.options = f"--shape 4 --archive {tmp_path}/archive"
+    fleet.start(range(3), "--machines 3")[0].wait_for_superstep(1)
+    fleet.stop(range(3))
+    late = fleet.start(range(3), "--machines 4 --cut-off-after 300")
+    for agent in late:
+        agent.wait_for(
+            lambda now: now["state"] == "starting" and any(one["keeper"] for one in now["machines"])
+        )
+    other = start_job(f"{fleet.options} --local 3", *fleet.command)
+    wait_until(lambda: other.stdout, "the other side's first line")
+    late += fleet.start([3], "--machines 4")
+    assert all(agent.finish().status in (2, HALTED) for agent in late)
+    assert sum(event["kind"] == "plan" for agent in late for event in agent.events()) == 1
+
+
 FAILS_ON_REQUEST = """
     import os, time
     for step in job.supersteps(1000):

@@ -18,10 +18,16 @@ namespace {
 namespace fs = std::filesystem;
 
 // A machine that was given up for lost may still be writing, so each draft has its own name.
-void replace(const fs::path& path, const std::function<void(const fs::path&)>& write) {
-  const fs::path draft = fmt::format("{}.draft-{:08x}", path.string(), std::random_device()());
-  write(draft);
-  rename_durably(draft, path);
+fs::path draft_of(const fs::path& path) {
+  return fmt::format("{}.draft-{:08x}", path.string(), std::random_device()());
+}
+
+// So a root that has stalled before its rename cannot put its old record over a later one.
+void remove_drafts_of_record(const fs::path& directory) {
+  for (const fs::path& path : list_directory(directory)) {
+    if (path.stem() == kRecordFile && path.extension().native().starts_with(".draft-"))
+      fs::remove(path);
+  }
 }
 
 // Why the run that keeps `own` must leave alone an archive whose record is `found`. Of two resumes
@@ -29,7 +35,7 @@ void replace(const fs::path& path, const std::function<void(const fs::path&)>& w
 std::optional<std::string> find_rival(const fs::path& directory, const DiskRecord& found,
                                       const DiskRecord& own, bool has_written) {
   if (found.run == own.run && found.job == own.job) return std::nullopt;
-  if (found.job != own.job && guards_a_save(found, own.retired)) {
+  if (found.job != own.job && guards_a_save(found, own.retired, own.retired_at)) {
     return fmt::format("--archive {} holds another job's save. Give this job an archive of its own",
                        directory.string());
   }
@@ -64,8 +70,7 @@ bool is_job_save(const DiskRecord& record, const SaveFile& file) {
 
 }  // namespace
 
-Archive::Archive(const fs::path& directory, bool may_discard)
-    : directory_(directory), saves_(directory), may_discard_(may_discard) {
+Archive::Archive(const fs::path& directory) : directory_(directory), saves_(directory) {
   create_directories_durably(saves_.path());
 }
 
@@ -78,7 +83,11 @@ void Archive::offer_to(Volunteer& self) const {
   if (self.unread_file.empty()) self.unread_file = listing.unread;
   std::vector<SaveFile>& files = self.archived.files = newest_whole_saves(listing.files);
   self.archived.folder = directory_;
-  if (!record) return;
+  if (!record) {
+    for (const auto& [name, count] : saves_.count_names())
+      self.archived.unrecorded.insert(name.job);
+    return;
+  }
   // Disks may have what it lacks of the job save.
   const auto is_named = std::bind_front(is_job_save, *record);
   if (std::ranges::none_of(files, is_named))
@@ -88,52 +97,75 @@ void Archive::offer_to(Volunteer& self) const {
   self.archived.record = std::move(record);
 }
 
+// Of what the run began with, one whole set of the job save will do, for any number of seats.
+bool Archive::is_wanted(const SaveFile& file) const {
+  if (!is_line(file.save) || !own_.seats.contains(file.seat)) return false;
+  if (file.run == own_.run) return true;
+  const Superstep superstep = job_superstep(file.save);
+  if (superstep != own_.job_save) return false;
+  return !fs::exists(saves_.path_of(file)) &&
+         std::ranges::none_of(saves_.count_names(), [&](const auto& entry) {
+           const SaveName& name = entry.first;
+           return name == SaveName{file.job, superstep, file.run, entry.second};
+         });
+}
+
 void Archive::keep(const SaveFile& file, const Frame& image) const {
-  if (!is_line(file.save) || !own_seats_.contains(file.seat)) return;
-  if (file.run != run_ && fs::exists(saves_.path_of(file))) return;  // the run began with it
-  replace(saves_.path_of(file),
-          [&](const fs::path& draft) { write_save_file(draft, file, image); });
+  if (!is_wanted(file)) return;
+  const fs::path draft = draft_of(saves_.path_of(file));
+  write_save_file(draft, file, image);
+  rename_durably(draft, saves_.path_of(file));
 }
 
 std::string Archive::follow(const DiskRecord& record, const SaveFolder& disk,
                             const std::function<void(std::string)>& on_loss) {
-  run_ = record.run;
   // The lease comes first, since the copying may take long.
   const bool is_root = record.seats.contains(Seat{0});
   if (is_root && !lease_) hold_lease(record, on_loss);
   if (!is_root) release();
-  if (std::exchange(own_seats_, record.seats) != record.seats) {
+  if (is_root && !keeps_record_) delete_torn_saves(record);
+  const DiskRecord before = std::exchange(own_, record);
+  const bool has_secured_origin =
+      record.job_save != before.job_save && record.job_save <= record.link.superstep;
+  if (before.seats != record.seats || has_secured_origin) {
     for (const SaveFile& file : disk.labelled_files().files) {
-      const bool is_needed = own_seats_.contains(file.seat) && names_file(record, file) &&
-                             file.seat_count == record.seat_count &&
+      const bool is_needed = names_file(record, file) && file.seat_count == record.seat_count &&
                              file.save.point.superstep >= record.job_save;
-      if (!is_needed || fs::exists(saves_.path_of(file))) continue;
+      if (!is_needed || fs::exists(saves_.path_of(file)) || !is_wanted(file)) continue;
       if (const auto image = if_sound([&] { return disk.read(file, heap()); })) keep(file, *image);
     }
   }
   if (!is_root) return "";
   std::string shortfall = find_shortfall(record);
-  DiskRecord kept = record;
-  if (!shortfall.empty()) kept.job_save = whole_ > Superstep{} ? whole_ : record.link.superstep;
-  keep_record(std::move(kept));
+  while (!try_to_keep_record(record, shortfall.empty())) continue;
   return shortfall;
 }
 
-// The save that the run began with is named whether it is here or not, or the archive alone would
-// pass for that of a job without a save.
+// Nobody will complete them, and they may take the room of the next save. Only runs that this one's
+// plan has seen are surely over.
+void Archive::delete_torn_saves(const DiskRecord& record) const {
+  const std::map<SaveName, std::size_t> counts = saves_.count_names();
+  const bool resumes_a_halt =
+      !record.link.sources.empty() && record.link.sources.front().has_halt_saves;
+  saves_.remove_if([&](const SaveName& name) {
+    const auto count = counts.find(name);
+    return name.job == record.job && record.link.followed.contains(name.run) &&
+           name.superstep > record.job_save &&
+           (resumes_a_halt || name.superstep != record.link.superstep) && count != counts.end() &&
+           (!name.suffix.empty() || count->second < name.seat_count);
+  });
+}
+
 std::string Archive::find_shortfall(const DiskRecord& record) {
-  if (record.job_save <= std::max(whole_, record.link.superstep) || record.finished) {
-    whole_ = std::max(whole_, record.job_save);
-    return "";
-  }
+  if (record.job_save <= whole_ || record.finished) return "";
+  std::vector<SaveFile> files = saves_.labelled_files().files;
+  std::erase_if(files, std::not_fn(std::bind_front(is_job_save, record)));
   std::set<Seat> missing;
   for (const Seat seat : Range<Seat>{{}, record.seat_count}) missing.insert(seat);
-  for (const SaveFile& file : saves_.labelled_files().files) {
-    if (file.job == record.job && file.run == record.run &&
-        job_superstep(file.save) == record.job_save)
-      missing.erase(file.seat);
+  for (const SaveFile& file : files) {
+    if (file.seat_count == record.seat_count) missing.erase(file.seat);
   }
-  if (missing.empty()) {
+  if (missing.empty() || !newest_whole_saves(files).empty()) {
     whole_ = record.job_save;
     return "";
   }
@@ -159,12 +191,22 @@ void Archive::hold_lease(const DiskRecord& record,
   });
 }
 
-void Archive::keep_record(DiskRecord record) {
-  if (const std::optional<DiskRecord> found = read_record(directory_).record) {
+// False if another root has come between.
+bool Archive::try_to_keep_record(DiskRecord record, bool is_whole) {
+  const std::optional<DiskRecord> found = read_record(directory_).record;
+  // Runs without this archive may have reported the save that this one began with. It is then named
+  // although it is not here, or the archive alone would pass for all that there is.
+  if (!is_whole) {
+    const bool is_current = found && found->job == record.job &&
+                            (found->run == record.run || found->run == record.link.parent);
+    record.job_save = std::min(
+        record.job_save, std::max(whole_, is_current ? found->job_save : record.link.superstep));
+  }
+  if (found) {
     if (const auto rival = find_rival(directory_, *found, record, keeps_record_)) fail(*rival);
     // A root that was replaced without its knowledge may still write what it knew.
     if (found->run == record.run) {
-      if (found->finished || (found->job_save > record.job_save && !record.finished)) return;
+      if (found->finished || (found->job_save > record.job_save && !record.finished)) return true;
       take_newer(record.entries, found->entries);
       record.printed = std::max(record.printed, found->printed);
       record.last_line = std::max(record.last_line, found->last_line);
@@ -173,17 +215,27 @@ void Archive::keep_record(DiskRecord record) {
       record.voters = std::max(record.voters, found->voters);
       record.was_stopped = record.was_stopped || found->was_stopped;
     }
-  } else if (!keeps_record_ && !may_discard_) {
-    for (const SaveFile& file : saves_.labelled_files().files) {
-      if (file.job == record.job || std::ranges::count(record.retired, file.job) > 0) continue;
+  } else if (!keeps_record_) {
+    for (const auto& [name, count] : saves_.count_names()) {
+      if (name.job == record.job || std::ranges::count(record.retired, name.job) > 0) continue;
       fail(fmt::format("--archive {} holds another job's save, whose record is lost",
                        directory_.string()));
     }
   }
+  const fs::path draft = draft_of(directory_ / kRecordFile);
+  write_record_file(draft, record);
+  if (read_record(directory_).record != found) fs::remove(draft);
+  try {
+    rename_durably(draft, directory_ / kRecordFile);
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory) return false;
+    throw;
+  }
+  if (found && found->job != record.job) unsaved_job_ = found->job;
   keeps_record_ = true;
-  replace(directory_ / kRecordFile,
-          [&](const fs::path& draft) { write_record_file(draft, record); });
+  remove_drafts_of_record(directory_);
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
+  return true;
 }
 
 // The save that the run began with may not be whole here yet.
@@ -194,10 +246,13 @@ void Archive::delete_old_saves(const DiskRecord& record) {
   if (!record.finished &&
       std::ranges::none_of(newest_whole_saves(saves_.labelled_files().files), is_new_enough))
     return;
-  // A job that failed before its first save has finished too, and is no reason to drop another's.
-  const bool replaces_others = record.job_save > Superstep{} || may_discard_;
-  saves_.remove_if([&](JobId job, Superstep superstep) {
-    return job == record.job ? record.finished || superstep < record.job_save : replaces_others;
+  // Any other job may be the successor of a root that has stalled just here.
+  saves_.remove_if([&](const SaveName& name) {
+    if (name.job != record.job)
+      return std::ranges::count(record.retired, name.job) > 0 ||
+             (name.job == unsaved_job_ && record.job_save > Superstep{});
+    return run_number(name.run) <= run_number(record.run) &&
+           (record.finished || name.superstep < record.job_save);
   });
   tidied_for_ = record.job_save;
 }

@@ -10,8 +10,8 @@ namespace polder {
 
 class Archive {
  public:
-  // Unless it `may_discard` them, another job's files beside a lost record are an error.
-  Archive(const std::filesystem::path& directory, bool may_discard = false);
+  explicit Archive(const std::filesystem::path& directory);
+  const std::filesystem::path& directory() const { return directory_; }
 
   // Adds its record and its newest saves to what `self` offers. No file is verified until it is
   // read.
@@ -33,17 +33,18 @@ class Archive {
   std::optional<Frame> read(const SaveFile& file, Allocator& allocator) const;
 
  private:
-  void keep_record(DiskRecord record);
+  bool is_wanted(const SaveFile& file) const;
+  bool try_to_keep_record(DiskRecord record, bool is_whole);
+  void delete_torn_saves(const DiskRecord& record) const;
   std::string find_shortfall(const DiskRecord& record);
   void hold_lease(const DiskRecord& record, const std::function<void(std::string)>& on_loss);
   void delete_old_saves(const DiskRecord& record);
 
   std::filesystem::path directory_;
   SaveFolder saves_;
-  bool may_discard_;
   bool keeps_record_ = false;
-  std::uint64_t run_ = 0;
-  std::set<Seat> own_seats_;
+  std::optional<JobId> unsaved_job_;  // whose record this run has replaced
+  DiskRecord own_;                    // the last of this machine
   Superstep whole_{};  // the newest job save of this run that is known to be whole here
   Superstep tidied_for_{};
   std::optional<ArchiveLease> lease_;

@@ -27,27 +27,33 @@ std::string content_of(const fs::path& path) {
 }
 
 // In place and at one length, so that it is never empty and needs no further space.
-void renew(const fs::path& path, const std::string& content) {
+void renew(const fs::path& path, const std::string& holder, std::uint32_t count) {
   std::ofstream(path, std::ios::app).close();
-  std::fstream(path) << content;
+  std::fstream(path) << fmt::format("{}-{:08x}\n", holder, count);
 }
 
 }  // namespace
 
-ArchiveLease::ArchiveLease(const fs::path& archive, std::function<bool()> is_entitled)
-    : thread_([path = archive / kLeaseFile,
-               is_entitled = std::move(is_entitled)](const std::stop_token& stop) {
-        const std::string holder = fmt::format("{:08x}", std::random_device()());
-        std::mutex mutex;
-        std::unique_lock lock(mutex);
-        std::condition_variable_any pause;
-        for (std::uint32_t count = 0; !stop.stop_requested() && is_entitled(); ++count) {
-          renew(path, fmt::format("{}-{:08x}\n", holder, count));
-          pause.wait_for(lock, stop, kRenewalGap, [] { return false; });
-        }
-        std::error_code ignored;
-        if (content_of(path).starts_with(holder)) fs::remove(path, ignored);
-      }) {}
+ArchiveLease::ArchiveLease(const fs::path& archive, std::function<bool()> is_entitled) {
+  const fs::path path = archive / kLeaseFile;
+  const std::string holder = fmt::format("{:08x}", std::random_device()());
+  renew(path, holder, 0);
+  thread_ = std::jthread([path, holder, has_given_way = has_given_way_,
+                          is_entitled = std::move(is_entitled)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any pause;
+    for (std::uint32_t count = 1; !stop.stop_requested() && is_entitled(); ++count) {
+      renew(path, holder, count);
+      pause.wait_for(lock, stop, kRenewalGap, [] { return false; });
+    }
+    pause.wait(lock, stop, [] { return false; });  // or the next holder's would seem to have a gap
+    std::error_code ignored;
+    if (!*has_given_way && content_of(path).starts_with(holder)) fs::remove(path, ignored);
+  });
+}
+
+std::string ArchiveLease::mark(const fs::path& archive) { return content_of(archive / kLeaseFile); }
 
 bool ArchiveLease::is_held(const fs::path& archive) {
   const std::string first = content_of(archive / kLeaseFile);

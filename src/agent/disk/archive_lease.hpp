@@ -3,8 +3,10 @@
 // systems keep locks to each host.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
+#include <string>
 #include <thread>
 
 namespace polder {
@@ -16,8 +18,14 @@ class ArchiveLease {
 
   // Blocks for a few seconds if a holder has died, and briefly if one is alive. Compares no clocks.
   static bool is_held(const std::filesystem::path& archive);
+  // Differs after each renewal.
+  static std::string mark(const std::filesystem::path& archive);
+
+  // The file then stays at the end, since another holder is alive.
+  void give_way() { *has_given_way_ = true; }
 
  private:
+  std::shared_ptr<std::atomic<bool>> has_given_way_ = std::make_shared<std::atomic<bool>>();
   std::jthread thread_;
 };
 

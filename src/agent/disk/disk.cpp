@@ -46,16 +46,25 @@ void Disk::set_files_aside() {
   enqueue([this] { set_aside_ = saves_.labelled_files().files; });
 }
 
-void Disk::offer_archive_to(Volunteer& self) const {
+void Disk::offer_archive_to(Volunteer& self) {
   if (!archive_) return;
+  claim_.emplace(archive_->directory());
   self.archived.is_in_use = archive_->is_in_use();
   archive_->offer_to(self);
+}
+
+void Disk::claim_archive(std::function<void(bool)> on_answer) {
+  enqueue([this, on_answer = std::move(on_answer)] {
+    watch_.turn_to_archive();
+    asio::post(loop_, std::bind_front(on_answer, claim_.value().try_take()));
+  });
 }
 
 void Disk::finish() {
   thread_.finish();
   reserve_.release();
   if (archive_) archive_->release();
+  claim_.reset();
 }
 
 void Disk::perform(effect::WriteFile effect) {

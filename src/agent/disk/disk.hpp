@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "agent/disk/archive.hpp"
+#include "agent/disk/archive_claim.hpp"
 #include "agent/disk/disk_watch.hpp"
 #include "agent/disk/record_guard.hpp"
 #include "os/files/reserve.hpp"
@@ -28,7 +29,9 @@ class Disk {
   void set_files_aside();
 
   // Also before any effect, and only on a founder. It may block for seconds.
-  void offer_archive_to(Volunteer& self) const;
+  void offer_archive_to(Volunteer& self);
+  // After that, before each proposal of a plan. The answer comes on the loop.
+  void claim_archive(std::function<void(bool is_taken)> on_answer);
 
   void perform(effect::WriteFile effect);
   void perform(effect::ReadFile effect);
@@ -62,6 +65,7 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
+  std::optional<ArchiveClaim> claim_;
   // A machine that was replaced for its disk returns all the same, to be kept out.
   std::exception_ptr failure_to_open_;
   std::optional<std::string> failure_to_save_;

@@ -15,22 +15,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct SaveName {
-  JobId job{};
-  Superstep superstep{};
-  std::string suffix;  // of a draft, or of a file that was set aside
-};
-
 // None for a file that Polder did not name, such as a user's copy of a save.
 std::optional<SaveName> parse_name(const fs::path& path) {
   static const std::regex kForm(
-      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})(?:-run-\d+-at-\d+-seats-\d+)?-seat-\d+)"
+      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})(?:-run-(\d{1,19})-at-\d+-seats-(\d{1,19}))?-seat-\d+)"
       R"(((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
   const std::string name = path.filename();
   std::smatch parts;
   if (!std::regex_match(name, parts, kForm)) return std::nullopt;
   return SaveName{JobId{std::stoull(parts[1], nullptr, 16)}, Superstep{std::stoull(parts[2])},
-                  parts[3]};
+                  std::stoull("0" + parts.str(3)), std::stoull("0" + parts.str(4)), parts[5]};
 }
 
 }  // namespace
@@ -80,10 +74,15 @@ SaveListing SaveFolder::labelled_files() const { return list(false); }
 
 SaveListing SaveFolder::verified_files() const { return list(true); }
 
-bool SaveFolder::holds_anything() const {
-  return std::ranges::any_of(list_directory(path_),
-                             [](const fs::path& path) { return parse_name(path).has_value(); });
+std::map<SaveName, std::size_t> SaveFolder::count_names() const {
+  std::map<SaveName, std::size_t> counts;
+  for (const fs::path& path : list_directory(path_)) {
+    if (const std::optional<SaveName> name = parse_name(path)) ++counts[*name];
+  }
+  return counts;
 }
+
+bool SaveFolder::holds_anything() const { return !count_names().empty(); }
 
 void SaveFolder::check_label(const SaveFile& file) const {
   if (read_save_label(path_of(file)) != file) {
@@ -101,15 +100,15 @@ Frame SaveFolder::map(const SaveFile& file) const {
   return map_frame_file(path_of(file));
 }
 
-void SaveFolder::remove_if(const std::function<bool(JobId, Superstep)>& is_old) const {
+void SaveFolder::remove_if(const std::function<bool(const SaveName&)>& is_old) const {
   for (const fs::path& path : list_directory(path_)) {
     const std::optional<SaveName> name = parse_name(path);
-    if (name && is_old(name->job, name->superstep)) fs::remove(path);
+    if (name && is_old(*name)) fs::remove(path);
   }
 }
 
 void SaveFolder::remove_all() const {
-  remove_if([](JobId, Superstep) { return true; });
+  remove_if([](const SaveName&) { return true; });
 }
 
 void SaveFolder::remove_drafts() const {

@@ -24,6 +24,17 @@ struct SaveListing {
   std::string unread;  // what is wrong with the first file that was left out
 };
 
+// What the name of a file says.
+struct SaveName {
+  JobId job{};
+  Superstep superstep{};
+  std::uint64_t run = 0;  // these two are zero in the names of 0.1.0
+  std::size_t seat_count = 0;
+  std::string suffix;  // of a draft, or of a file that was set aside
+
+  auto operator<=>(const SaveName&) const = default;
+};
+
 class SaveFolder {
  public:
   explicit SaveFolder(const std::filesystem::path& directory);  // the one that holds the record
@@ -33,14 +44,15 @@ class SaveFolder {
 
   SaveListing labelled_files() const;  // their content is not verified
   SaveListing verified_files() const;
-  bool holds_anything() const;  // with the name of a save, sound or not
+  std::map<SaveName, std::size_t> count_names() const;  // opens no file
+  bool holds_anything() const;                          // with the name of a save, sound or not
 
   // These throw Malformed if it is corrupt, and std::system_error if it is missing or unreadable.
   Frame read(const SaveFile& file, Allocator& allocator) const;
   Frame map(const SaveFile& file) const;  // its pieces stay on the disk
 
   // Deletes by name, with drafts and files that were set aside.
-  void remove_if(const std::function<bool(JobId, Superstep)>& is_old) const;
+  void remove_if(const std::function<bool(const SaveName&)>& is_old) const;
   void remove_all() const;
   void remove_drafts() const;  // only while nobody writes here
 

@@ -31,6 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavePoint, level, superstep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Save, point, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SaveFile, job, seat, seat_count, save, run, floors,
                                                 can_replay, same_as_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Retirement, run, job_save)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Voters, edition, present, former)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChainLink::Source, run, superstep, has_halt_saves,
                                                 passed)
@@ -40,7 +41,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprin
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, link, saved_with, observes,
                                                 needs_causes, last_line, printed_bytes, was_stopped,
-                                                has_failed, elders, seat_memory_bytes, entries)
+                                                has_failed, elders, seat_memory_bytes, entries,
+                                                retired_at)
 
 namespace {
 

@@ -48,16 +48,27 @@ std::string stem_of(const CauseLog& log) {
   return fmt::format("{:016x}-{:016x}-", index(log.job), log.run);
 }
 
-// An evicted writer may wake after a later run has begun. And until a job save has passed, the
-// file of an earlier root may go further than a new root's.
-void remove_outdated(const fs::path& own, const effect::WriteCauses& effect) {
+// An evicted writer may wake after a later root or run has begun, and a run with the same number
+// has not seen this one. And until a job save has passed, the file of an earlier root may go
+// further than a new root's.
+void remove_outdated(const fs::path& own, const effect::WriteCauses& effect, bool is_shared) {
   const std::string stem = stem_of(effect.log);
   const std::string job = stem.substr(0, stem.find('-'));
+  const std::uint64_t run = effect.log.run;
+  const std::string first_kept =
+      stem_of({effect.log.job, std::min(run, run_number(run) << kRunDigestBits)});
   for (const fs::path& path : list_directory(own.parent_path())) {
-    const std::string other = path.filename().string().substr(0, stem.size());
-    const bool stays =
-        other == stem ? effect.mode == Mode::kBegin : other.starts_with(job) && other > stem;
-    if (path == own ? effect.mode == Mode::kErase : !stays) fs::remove(path);
+    const std::string name = path.filename();
+    bool stays = effect.mode == Mode::kReplace;  // another job's, which has come since this began
+    if (path == own) {
+      stays = effect.mode != Mode::kErase;
+    } else if (name.starts_with(stem)) {
+      stays =
+          effect.mode == Mode::kBegin || (effect.mode == Mode::kReplace && is_shared && path > own);
+    } else if (name.starts_with(job)) {
+      stays = name > first_kept;
+    }
+    if (!stays) fs::remove(path);
   }
 }
 
@@ -71,9 +82,12 @@ void read_causes(const fs::path& directory, std::vector<CauseLog>& logs) try {
   return;  // other disks have it too, or else the resume says that it may differ
 }
 
-void write_causes(const fs::path& directory, MachineId writer, const effect::WriteCauses& effect) {
+void write_causes(const fs::path& directory, MachineId writer, const effect::WriteCauses& effect,
+                  std::optional<ViewNumber> view) {
   const fs::path folder = directory / kCausesFolder;
-  const fs::path path = folder / fmt::format("{}{:016x}", stem_of(effect.log), index(writer));
+  const std::string term = view ? fmt::format("{:08x}-", index(*view)) : "";
+  const fs::path path =
+      folder / fmt::format("{}{}{:016x}", stem_of(effect.log), term, index(writer));
   if (effect.mode == Mode::kAppend) {
     if (const std::error_code error = append_durably(path, stored_form(effect.log)))
       throw std::system_error(error, "cannot write " + path.string());
@@ -83,7 +97,7 @@ void write_causes(const fs::path& directory, MachineId writer, const effect::Wri
     create_directories_durably(folder);
     write_durably(path, std::string(kMagic) + stored_form(effect.log));
   }
-  remove_outdated(path, effect);
+  remove_outdated(path, effect, view.has_value());
   std::error_code in_use;
   if (effect.mode == Mode::kErase) fs::remove(folder, in_use);
 }
@@ -98,7 +112,7 @@ CauseFiles::CauseFiles(asio::io_context& loop, fs::path directory, fs::path arch
 
 // Nothing follows a part that is missing, since the log would have a gap.
 void CauseFiles::perform(effect::WriteCauses effect) {
-  thread_.add([this, effect = std::move(effect)] {
+  thread_.add([this, effect = std::move(effect), view = view_] {
     if (has_failed_) return;
     watch_.begin();
     Input answer = input::CausesWritten{};
@@ -106,7 +120,7 @@ void CauseFiles::perform(effect::WriteCauses effect) {
       write_causes(directory_, self_, effect);
       if (effect.is_for_archive && !archive_.empty()) {
         watch_.turn_to_archive();
-        write_causes(archive_, self_, effect);
+        write_causes(archive_, self_, effect, view);
       }
     } catch (const std::runtime_error& error) {
       has_failed_ = true;

@@ -134,6 +134,16 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
                             refuge.string())};
 }
 
+// Of the agents that have just ended, if they came to one.
+decltype(Settings::first_run) last_run(const std::filesystem::path& directory) {
+  const JobStatus job = read_job_status(directory).value_or(JobStatus());
+  for (const MachineStatus& machine : job.machines) {
+    if (const Status& status = machine.report.status; status.job)
+      return std::pair(*status.job, status.run);
+  }
+  return std::nullopt;
+}
+
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) settings.own_job = name_new_job(options);
@@ -146,6 +156,12 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
                       return remote::with_late_lines(options, run);
                     }).value();
     remote::set_other_jobs_lines_aside(options, ending);
+    if (fleet && ending.may_pass && !signals().ask_to_end() &&
+        remote::enlist_idle_disks(options, *fleet)) {
+      take_over(options.directory);
+      ++attempts;
+      continue;
+    }
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return ending;
@@ -153,10 +169,11 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     terminal().say(ending.remains == Remains::kNothing
                        ? describe(ending)
                        : fmt::format("halted: {}. Resuming", ending.reason));
+    const auto began = last_run(options.directory);
+    if (!settings.first_run) settings.first_run = began;
+    if (began) settings.reported_save = save_reported_by_hosts(options.directory);
     take_over(options.directory);
-    settings.accept_older_save = false;
     if (ending.was_before_a_run) continue;
-    forget_acceptance(settings);
     if (!settings.start_over) settings.former_job.reset();  // its disks may be lost by now
   }
 }
@@ -165,7 +182,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
 std::string last_words(const Ending& ending, const RunOptions& options) {
   if (ending.outcome != Outcome::kHalted || ending.job_save > Superstep{} || options.start_over ||
       !has_last_job_finished(options.directory)) {
-    return describe(ending);
+    return describe(ending, options.start_over ? StartOver::kGiven : StartOver::kNotGiven);
   }
   return fmt::format("halted: {}. The last job here had finished, and only --start-over repeats it",
                      ending.reason);
@@ -215,6 +232,7 @@ int run_job(RunOptions options) {
   if (!agent && options.start_over) settings.former_job = own_archived_job(options);
   const std::function<void()> give_archive_back = agent ? [] {} : claim_archive(options);
   ProgressDisplay progress_display(options, settings);
+  if (!agent) settings.reported_save = save_reported_by_hosts(options.directory);
   if (fleet) offer_disks_to_hosts(options.directory);
   const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
   terminal().say(opening);
@@ -226,6 +244,8 @@ int run_job(RunOptions options) {
   if (ending && ending->outcome == Outcome::kRefused) {
     put_note_back(options.directory, note);
     give_archive_back();
+  } else if (ending && ending->outcome == Outcome::kHalted && !last_run(options.directory)) {
+    put_note_back(options.directory, note);
   }
   progress_display.finish();
   terminal().say(ending ? last_words(*ending, options)

@@ -155,6 +155,18 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
       "--own-job", [&options](std::uint64_t id) { options.own_job = JobId{id}; });
   app.add_option_function<std::uint64_t>(
       "--former-job", [&options](std::uint64_t id) { options.former_job = JobId{id}; });
+  using Pair = std::pair<std::uint64_t, std::uint64_t>;
+  app.add_option_function<Pair>("--first-run",
+                                [&options](Pair run) {
+                                  options.first_run = {JobId{run.first}, run.second};
+                                })
+      ->delimiter(',');
+  app.add_option_function<Pair>(
+         "--reported-save",
+         [&options](Pair save) {
+           options.reported_save = {JobId{save.first}, Superstep{save.second}};
+         })
+      ->delimiter(',');
   app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
 }
 
@@ -305,6 +317,8 @@ Settings settings_of(const RunOptions& options) {
                     .resume_from = options.resume_from,
                     .own_job = options.own_job,
                     .former_job = options.former_job,
+                    .first_run = options.first_run,
+                    .reported_save = options.reported_save,
                     .watched_pods = options.watched_pods};
   settings.hung_after = from_seconds(options.hung_after_seconds);
   if (options.hung_after_seconds == 0) settings.hung_after.reset();
@@ -385,6 +399,10 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (const auto job = settings.own_job) flags.push_back(fmt::format("--own-job={}", index(*job)));
   if (const auto job = settings.former_job)
     flags.push_back(fmt::format("--former-job={}", index(*job)));
+  if (const auto run = settings.first_run)
+    flags.push_back(fmt::format("--first-run={},{}", index(run->first), run->second));
+  if (const auto save = settings.reported_save)
+    flags.push_back(fmt::format("--reported-save={},{}", index(save->first), index(save->second)));
   if (settings.resumes_by_itself) flags.emplace_back("--relaunched");
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");

@@ -36,6 +36,8 @@ struct RunOptions {
   std::string resume_from;
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;
+  decltype(Settings::first_run) first_run;
+  decltype(Settings::reported_save) reported_save;
   unsigned resume_attempts = 0;
   bool is_relaunched = false;  // this agent, by its launcher, if the job halts
   std::filesystem::path directory;

@@ -12,6 +12,7 @@
 #include "agent/fingerprint.hpp"
 #include "agent/output/report.hpp"
 #include "cli/remote/disk_claim.hpp"
+#include "cli/status/history.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -205,20 +206,25 @@ std::optional<JobId> noted_job(const fs::path& directory) {
   return note.directory.empty() ? std::nullopt : std::optional(note.job);
 }
 
+decltype(Settings::reported_save) save_reported_by_hosts(const fs::path& directory) {
+  const Note note = read_note(directory);
+  if (note.machines == 0) return std::nullopt;
+  return std::pair(note.job, last_announced_save(directory));
+}
+
 std::optional<JobId> own_archived_job(const RunOptions& options) {
   if (options.archive.empty()) return std::nullopt;
   const std::optional<DiskRecord> record = read_record(options.archive).record;
-  if (!record) return std::nullopt;
+  const auto names = SaveFolder(options.archive).count_names();
+  if (!record && names.empty()) return std::nullopt;
+  const JobId job = record ? record->job : names.begin()->first.job;
   const Note note = read_note(options.directory);
   std::vector<fs::path> disks = local_disks(options.directory);
   std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
-  const auto has_it = [&](const fs::path& disk) {
-    return remote::holds_one_of(disk, {record->job});
-  };
-  const bool is_own = note.job == record->job ||
-                      std::ranges::count(note.discarded, record->job) > 0 ||
+  const auto has_it = [&](const fs::path& disk) { return remote::holds_one_of(disk, {job}); };
+  const bool is_own = note.job == job || std::ranges::count(note.discarded, job) > 0 ||
                       std::ranges::any_of(disks, has_it);
-  return is_own ? std::optional(record->job) : std::nullopt;
+  return is_own ? std::optional(job) : std::nullopt;
 }
 
 std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts) {

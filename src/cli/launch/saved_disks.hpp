@@ -58,6 +58,9 @@ std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const s
 // The last that has run on other hosts from that --dir, or zero if it is over.
 std::optional<JobId> noted_job(const std::filesystem::path& directory);
 
+// As in Settings. None unless the job last ran on other hosts.
+decltype(Settings::reported_save) save_reported_by_hosts(const std::filesystem::path& directory);
+
 // The archive's job, if the note or a disk in --dir shows that it has run from there.
 std::optional<JobId> own_archived_job(const RunOptions& options);
 

@@ -48,6 +48,7 @@ bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
   if (answers.empty()) return false;
   auto answer = decode<Survey>(answers.front());
   for (SeenDisk& disk : answer.disks) disk.host = inquiry.host;
+  for (UsedDisk& disk : answer.used) disk.host = inquiry.host;
   survey.add(answer);
   return true;
 } catch (const std::runtime_error&) {
@@ -210,7 +211,22 @@ bool may_adopt(const RunOptions& options, const Fleet& fleet) {
          (!options.scratch.empty() || (has_spares(fleet) && survey_disks(options).in_sight == 0));
 }
 
-std::optional<JobId> find_saved_job(const RunOptions& options, const Fleet& fleet) {
+// A host may have had more agents than it gets now. Only an agent offers a disk's files and votes.
+bool enlist_disks(const Survey& survey, JobId job, Fleet& fleet) {
+  std::map<std::set<MachineId>, std::set<std::string>> hosts_by_disk;
+  for (const UsedDisk& disk : survey.used) {
+    if (disk.job == job) hosts_by_disk[disk.ids].insert(disk.host);
+  }
+  // Any host can take a disk of a shared folder.
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [ids, hosts] : hosts_by_disk)
+    ++counts[std::ranges::min(hosts, {}, [&](const std::string& host) { return counts[host]; })];
+  bool has_grown = false;
+  for (const auto& [host, count] : counts) has_grown |= give_agents_to(fleet, host, count);
+  return has_grown;
+}
+
+std::optional<JobId> find_saved_job(const RunOptions& options, Fleet& fleet) {
   const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
   if (!saved || (!saved->has_moved && !has_spares(fleet)) || survey_disks(options).in_sight > 0)
     return std::nullopt;
@@ -219,6 +235,7 @@ std::optional<JobId> find_saved_job(const RunOptions& options, const Fleet& flee
     if (job.owner == disk_owner(options) && job.record().job == saved->job)
       refuse_two_histories(job);
   }
+  enlist_disks(survey, saved->job, fleet);
   if (saved->job != JobId{} && (survey.hosts == 0 || survey.recorded.contains(saved->job)))
     return saved->job;
   const bool is_lost = !saved->has_moved && survey.hosts == count_hosts(fleet);
@@ -257,6 +274,7 @@ std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
         options.directory.string()));
   }
   fleet = assemble_fleet(options);
+  enlist_disks(survey, job->record().job, fleet);
   return job->record().job;
 }
 
@@ -265,8 +283,15 @@ std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
 std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet) {
   if (may_adopt(options, fleet)) return adopt_saved_job(options, fleet);
   if (!can_resume_from_archive(options)) return find_saved_job(options, fleet);
+  const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
+  if (saved && saved->has_moved) enlist_idle_disks(options, fleet);  // for a halt's saves
   const std::optional<JobId> noted = survey_disks(options).job;
   return noted == own_archived_job(options) ? noted : std::nullopt;
+}
+
+bool enlist_idle_disks(const RunOptions& options, Fleet& fleet) {
+  const SavedDisks saved = survey_disks(options);
+  return saved.job && enlist_disks(ask_hosts(options, fleet), *saved.job, fleet);
 }
 
 bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet) {

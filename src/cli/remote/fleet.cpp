@@ -24,15 +24,19 @@ std::size_t least_machines(const RunOptions& options) {
   return Shape::parse(options.shape).pod_count() * (options.protect == "on" ? kDomains : 1);
 }
 
+void add_slot_beside(AgentSlot added, std::size_t place, std::vector<AgentSlot>& slots) {
+  added.place = static_cast<unsigned>(place);
+  added.name = fmt::format("{}/{}", added.host.name, place);
+  slots.push_back(std::move(added));
+}
+
 // On the host that has the fewest.
 void add_slot(std::vector<AgentSlot>& slots) {
   std::map<std::string, unsigned> agents;
   for (const AgentSlot& slot : slots) ++agents[slot.host.name];
-  AgentSlot added =
+  const AgentSlot beside =
       std::ranges::min(slots, {}, [&](const AgentSlot& slot) { return agents[slot.host.name]; });
-  added.place = agents[added.host.name];
-  added.name = fmt::format("{}/{}", added.host.name, added.place);
-  slots.push_back(std::move(added));
+  add_slot_beside(beside, agents[beside.host.name], slots);
 }
 
 }  // namespace
@@ -103,6 +107,15 @@ Fleet assemble_fleet(const RunOptions& options) {
          std::min<std::size_t>(disks.in_sight, kMaxAgentsOnHost * hosts.size()))
     add_slot(fleet.slots);
   return fleet;
+}
+
+bool give_agents_to(Fleet& fleet, const std::string& host, std::size_t count) {
+  const auto is_there = [&](const AgentSlot& slot) { return slot.host.name == host; };
+  const std::size_t before = fleet.slots.size();
+  for (std::size_t place = std::ranges::count_if(fleet.slots, is_there);
+       place < std::min(count, kMaxAgentsOnHost); ++place)
+    add_slot_beside(*std::ranges::find_if(fleet.slots, is_there), place, fleet.slots);
+  return fleet.slots.size() > before;
 }
 
 std::size_t count_hosts(const Fleet& fleet) {

@@ -29,6 +29,9 @@ struct Fleet {
 Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options);
 Fleet assemble_fleet(const RunOptions& options);
 
+// Adds spares until that host has so many agents. False if it had them already.
+bool give_agents_to(Fleet& fleet, const std::string& host, std::size_t count);
+
 // Sorted.
 std::size_t count_hosts(const Fleet& fleet);
 std::string host_names(const Fleet& fleet);

@@ -28,6 +28,7 @@ void raise_to(std::int64_t& value, std::int64_t least) { value = std::max(value,
 
 void Survey::add(const Survey& other) {
   disks.insert(disks.end(), other.disks.begin(), other.disks.end());
+  used.insert(used.end(), other.used.begin(), other.used.end());
   over.insert(other.over.begin(), other.over.end());
   recorded.insert(other.recorded.begin(), other.recorded.end());
   hosts += other.hosts;
@@ -53,6 +54,8 @@ Survey survey_scratch(const fs::path& scratch) {
     if (owner.empty() || !reading.record) continue;
     const Circumstances last = circumstances_of(disk);
     for (const JobId job : last.discarded) raise_to(survey.discards[{owner, job}], last.launched);
+    if (!record.finished && SaveFolder(disk).holds_anything())
+      survey.used.push_back({record.job, record.ids});
     if (guards_a_save(record, {}))
       survey.disks.push_back({owner, last, record, DirectoryLock::is_held(disk)});
   }

@@ -28,8 +28,17 @@ struct SeenDisk {
   POLDER_FIELDS(owner, circumstances, record, is_running, host)
 };
 
+// One with files of an unfinished job, if only of a halt before its first job save.
+struct UsedDisk {
+  JobId job{};
+  std::set<MachineId> ids;  // which tell it from others
+  std::string host;
+  POLDER_FIELDS(job, ids, host)
+};
+
 struct Survey {
   std::vector<SeenDisk> disks;
+  std::vector<UsedDisk> used;
   std::set<JobId> over;      // finished or discarded
   std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
   unsigned hosts = 0;        // that it speaks for
@@ -38,7 +47,7 @@ struct Survey {
   std::map<std::pair<std::string, JobId>, std::int64_t> discards;
 
   void add(const Survey& other);
-  POLDER_FIELDS(disks, over, recorded, hosts, discards)
+  POLDER_FIELDS(disks, used, over, recorded, hosts, discards)
 };
 
 // For a relay, once its agent's run has started.

@@ -17,6 +17,11 @@ Json last_word_on_the_job_save(const std::filesystem::path& directory) {
   return Json::parse(last, nullptr, false);
 }
 
+Superstep superstep_in(const Json& event) {
+  const bool names_one = event.contains("superstep") && event["superstep"].is_number_unsigned();
+  return names_one ? Superstep{event["superstep"].get<std::uint64_t>()} : Superstep{};
+}
+
 }  // namespace
 
 History::History(const std::filesystem::path& directory, std::size_t capacity, bool with_saves)
@@ -43,9 +48,18 @@ const std::deque<Json>& History::read() {
 }
 
 Superstep last_job_save(const std::filesystem::path& directory) {
-  const Json event = last_word_on_the_job_save(directory);
-  const bool names_one = event.contains("superstep") && event["superstep"].is_number_unsigned();
-  return names_one ? Superstep{event["superstep"].get<std::uint64_t>()} : Superstep{};
+  return superstep_in(last_word_on_the_job_save(directory));
+}
+
+Superstep last_announced_save(const std::filesystem::path& directory) {
+  std::ifstream file(directory / kHistoryFile);
+  Superstep last{};
+  for (std::string line; std::getline(file, line);) {
+    const Json event = names_the_job_save(line) ? Json::parse(line, nullptr, false) : Json();
+    if (!event.is_object()) continue;
+    last = tells_of_a_save(line) ? superstep_in(event) : std::min(last, superstep_in(event));
+  }
+  return last;
 }
 
 bool has_last_job_finished(const std::filesystem::path& directory) {

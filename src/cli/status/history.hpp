@@ -27,4 +27,7 @@ class History {
 Superstep last_job_save(const std::filesystem::path& directory);
 bool has_last_job_finished(const std::filesystem::path& directory);
 
+// The last that a run has announced and no later one has given up. A halt's saves are none.
+Superstep last_announced_save(const std::filesystem::path& directory);
+
 }  // namespace polder

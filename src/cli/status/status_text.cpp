@@ -68,7 +68,7 @@ std::string format_duration(Duration duration) {
   return fmt::format("{} h {:02} min", seconds / 3600, seconds / 60 % 60);
 }
 
-std::string describe(const Ending& ending) {
+std::string describe(const Ending& ending, StartOver flag) {
   if (ending.outcome == Outcome::kFinished)
     return ending.reason.empty() ? "finished" : ending.reason;
   if (ending.outcome == Outcome::kFailed) return "failed: " + ending.reason;
@@ -84,7 +84,7 @@ std::string describe(const Ending& ending) {
     if_all_halted.reason +=
         ". This machine is out of touch with others, so what follows holds only if they have "
         "halted too";
-    return describe(if_all_halted);
+    return describe(if_all_halted, flag);
   }
   if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {
     return fmt::format(
@@ -94,10 +94,17 @@ std::string describe(const Ending& ending) {
         ending.remains == Remains::kParts ? "Pass --start-over to start"
                                           : "The same command starts");
   }
+  if (flag != StartOver::kNotGiven && std::max(ending.in_memory, ending.job_save) > Superstep{}) {
+    Ending without_it = ending;
+    without_it.reason += flag == StartOver::kGiven
+                             ? ". Now leave out --start-over, which would discard the save"
+                             : ". Leave out any --start-over";
+    return describe(without_it, StartOver::kNotGiven);
+  }
   if (ending.in_memory > ending.job_save) {
     return fmt::format(
-        "halted: {}. The same command resumes from superstep {} or later. If a pod has lost its "
-        "disks or filled them, it {}",
+        "halted: {}. The same command resumes from superstep {} or later. If a pod has lost power, "
+        "or has lost or filled its disks, it {}",
         ending.reason, index(ending.in_memory),
         ending.job_save == Superstep{}
             ? "starts again"

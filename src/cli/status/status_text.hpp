@@ -14,7 +14,8 @@ std::string counted(std::size_t count, std::string_view noun);
 std::string format_duration(Duration duration);
 
 // The last message of a run.
-std::string describe(const Ending& ending);
+enum class StartOver : std::uint8_t { kUnknown, kGiven, kNotGiven };  // to the job's command
+std::string describe(const Ending& ending, StartOver flag = StartOver::kUnknown);
 
 std::string progress_line(const JobStatus& job);
 

@@ -195,11 +195,14 @@ bool JobLeader::lacks_a_file() const {
           !all_pods([&](const Summary::Standing& pod) { return pod.condition.unfound != line; }));
 }
 
+bool JobLeader::is_job_save_late() const {
+  return context_.now + 2 * line_took_ - stored_ >= kLongestJobSaveGap;
+}
+
 // Where some pods are far ahead, lines are long on their way. If this one is not for the disks, the
 // next can be named only after it.
 bool JobLeader::are_disks_behind() const {
-  return decisions_.storing <= decisions_.job_save &&
-         context_.now + 2 * line_took_ - stored_ >= kLongestJobSaveGap;
+  return decisions_.storing <= decisions_.job_save && is_job_save_late();
 }
 
 bool JobLeader::is_job_save_due() const {
@@ -233,10 +236,14 @@ void JobLeader::name_line(const Progress& own) {
     const Condition& logs = pod.standing.condition;
     return pod.standing.wants_line || logs.full || (logs.pressed && pod.floors.front() >= floor);
   };
-  const bool hurry =
-      stop_after_ || lacks_a_file() || std::ranges::any_of(pod_summaries_.summaries(), wants_line);
   const Superstep named = decisions_.next_line.superstep;
   if (named > decisions_.committed) line_took_ = context_.now - named_;
+  // No other line is named meanwhile, so the disks cannot wait for the next.
+  const bool is_far = !fixed && named > decisions_.committed && line_took_ > kShortestJobSaveGap &&
+                      save_point_picker_.next(kJobLevel).superstep <= named;
+  if (is_far && decisions_.storing <= decisions_.job_save && is_job_save_due()) store_next_line();
+  const bool hurry = stop_after_ || lacks_a_file() || (is_far && is_job_save_late()) ||
+                     std::ranges::any_of(pod_summaries_.summaries(), wants_line);
   // The job stands still for a full log, so the very next superstep cannot be missed for long.
   const bool full = pod_summaries_.is_any_log_full();
   const auto aim = [&] {
@@ -273,13 +280,15 @@ void JobLeader::name_line(const Progress& own) {
   const Superstep line = std::max(aim(), decisions_.committed + 1);
   decisions_.next_line = {decisions_.next_line.serial + 1, line};
   if (line < named) bring_forward(line, own);
-  if (!fixed && is_job_save_due()) {
-    decisions_.storing = std::max(decisions_.storing, line);
-    storing_since_ = context_.now;
-    stood_still_ = {};
-  }
+  if (!fixed && is_job_save_due()) store_next_line();
   named_ = context_.now;
   hurried_ = hurry;
+}
+
+void JobLeader::store_next_line() {
+  decisions_.storing = std::max(decisions_.storing, decisions_.next_line.superstep);
+  storing_since_ = context_.now;
+  stood_still_ = {};
 }
 
 // The job save and the stop, if they were to be at a later line.
@@ -303,8 +312,7 @@ void JobLeader::stop_if_asked(const Progress& own) {
   if (!stop_after_ && !context_.has_printed_beyond(own.sent))
     stop_after_ = std::max(own.superstep, decisions_.saved) + 1;
   // The workers wait at the named line, and not at one for the disks that comes before it.
-  if (stop_after_ && (context_.save_interval(kJobLevel) > 0 || decisions_.storing >= *stop_after_))
-    stop_after_ = std::max(*stop_after_, decisions_.next_line.superstep);
+  if (stop_after_) stop_after_ = std::max(*stop_after_, decisions_.next_line.superstep);
   const auto is_short = [&](Superstep line) { return !stop_after_ || line < *stop_after_; };
   const bool is_saved = !context_.settings.protect || !is_short(decisions_.recorded);
   if (!decisions_.undrained) {

@@ -26,10 +26,12 @@ class JobLeader {
   void check_origin();
   bool lacks_a_file() const;
   bool fits_every_resume(Superstep line) const;
+  bool is_job_save_late() const;
   bool are_disks_behind() const;
   bool is_job_save_due() const;
   bool is_line_due() const;
   bool is_line_out_of_reach() const;
+  void store_next_line();
   void name_line(const Progress& own);
   void bring_forward(Superstep line, const Progress& own);
   bool has_saved_for_the_stop() const;

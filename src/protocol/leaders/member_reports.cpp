@@ -37,7 +37,16 @@ std::set<std::uint64_t> MemberReports::copied() const {
 Condition MemberReports::condition() const {
   Condition condition = of(machines_.front()).standing.condition;
   for (const Member& machine : machines_) condition.include(of(machine).standing.condition);
+  if (context_.decisions.job_save > Superstep{} && !agree_on_placement())
+    condition.files_whole = false;
   return condition;
+}
+
+bool MemberReports::agree_on_placement() const {
+  return all([&](const Report& report) {
+    return report.standing.condition.placement ==
+           of(machines_.front()).standing.condition.placement;
+  });
 }
 
 Burden MemberReports::burden() const {

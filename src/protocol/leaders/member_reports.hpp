@@ -28,6 +28,8 @@ class MemberReports {
   std::set<std::uint64_t> copied() const;  // by the word of any
 
   Condition condition() const;  // of the seated machines
+  // Members that go by different views of a neighbouring pod may each leave a file to the other.
+  bool agree_on_placement() const;
   Burden burden() const;
   bool do_all_wait() const;
   std::vector<Member> draining_members() const;

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostFollowed = 1024;
 constexpr std::size_t kMostFollowedInBrief = 8;
 
-// Each resume from a halt's saves takes a job save at once, so the older sources are seldom needed.
+// Beside the origin and the job save, sources serve only --accept-older-save.
 constexpr std::size_t kMostSources = 16;
 
 constexpr const char* kUnknownProgram = "unknown, as its records are lost";
@@ -91,7 +91,7 @@ Runs recorded_runs(JobId job, const std::vector<Folder>& folders) {
     record.ids = common.ids;
     record.observes = common.observes;
     // A failure that most voters saw is as good as confirmed.
-    if (!is_saved && !record.finished && saw_it_fail.contains(id) &&
+    if (!is_saved && record.link.sources.empty() && !record.finished && saw_it_fail.contains(id) &&
         record.voters.are_mostly_among(saw_it_fail[id])) {
       record.finished = true;
       record.fingerprint.clear();
@@ -213,9 +213,14 @@ std::vector<ChainLink::Source> sources_after(const DiskRecord& parent, const Pla
     return {};
   std::vector sources{origin};
   for (const ChainLink::Source& older : parent.link.sources) {
-    if (older.run < origin.run && sources.size() < kMostSources)
+    if (older.run < origin.run)
       sources.push_back({older.run, std::min(older.superstep, origin.superstep)});
   }
+  if (sources.size() <= kMostSources) return sources;
+  // The job save was made by the earliest run that came so far.
+  const bool has_job_save =
+      plan.job_save > Superstep{} && sources.back().superstep >= plan.job_save;
+  sources.erase(sources.end() - (has_job_save ? 2 : 1));
   return sources;
 }
 

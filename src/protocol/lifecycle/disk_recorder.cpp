@@ -38,7 +38,8 @@ DiskRecord DiskRecorder::draft() const {
                    .was_stopped = decisions.stopping,
                    .entries = context_.entries,
                    .elders = plan.elders,
-                   .seat_memory_bytes = decisions.seat_memory_bytes};
+                   .seat_memory_bytes = decisions.seat_memory_bytes,
+                   .retired_at = plan.retired_at};
   if (decisions.needs_causes)
     take_newer(draft.entries, {{kShownCausesEntry, decisions.shown_causes}});
   if (is_of_this_job()) {
@@ -106,9 +107,10 @@ void DiskRecorder::note_written(input::RecordWritten written) {
 }
 
 // A seat that has just moved reaches the archive late. One whose host sees another folder never
-// does.
+// does. What the run began with may be slow to copy, or be lost, so it only goes unreported.
 void DiskRecorder::await_archive() {
-  if (falling_short_.held(context_.now, !shortfall_.empty()) > context_.settings.cut_off)
+  const bool is_due = !shortfall_.empty() && synced_->job_save > context_.plan->superstep;
+  if (falling_short_.held(context_.now, is_due) > context_.settings.cut_off)
     return context_.conclude(Outcome::kHalted, shortfall_);
   if (!shortfall_.empty() && !is_writing_ && asking_.allows(context_.now, kPatience))
     write(*record_);

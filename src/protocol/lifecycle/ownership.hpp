@@ -17,7 +17,8 @@ struct Past {
   std::string fork;                // why that job cannot be resumed, if it has another tip too
   std::optional<JobId> finished;   // without a tip: the job that this very command has finished
   std::string other_save;          // beside that one, if any
-  std::vector<JobId> retired;      // as in DiskRecord
+  std::vector<JobId> retired;      // these two as in DiskRecord
+  Retirements retired_at;
   std::uint64_t latest_run = 0;
   bool starts_over = false;
   std::string conflict;          // why no job may run here, if so
@@ -42,7 +43,8 @@ std::tuple<bool, std::uint64_t, bool, Superstep> worth_of(const DiskRecord& reco
 std::optional<std::string> reason_to_stay_out(const Plan& plan, const Volunteer& disk);
 
 // Whether a machine's record, or the archive's, stands for a save that `retired` does not release.
-bool guards_a_save(const DiskRecord& record, const std::vector<JobId>& retired);
+bool guards_a_save(const DiskRecord& record, const std::vector<JobId>& retired,
+                   const Retirements& retired_at = {});
 
 // The job save that this machine's disk or archive names, unless it was asked to discard that.
 Superstep job_save_known_to(const Volunteer& disk);

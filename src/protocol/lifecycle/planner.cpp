@@ -7,6 +7,7 @@
 
 #include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/first_views.hpp"
+#include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/resumption.hpp"
 #include "protocol/membership/offices.hpp"
@@ -31,7 +32,8 @@ Plan plan_a_new_job(const Settings& settings, const Past& past,
           .machines = settings.machines,
           .first_seat_count = seating.seats().count,
           .retired = past.retired,
-          .starts_over = past.starts_over};
+          .starts_over = past.starts_over,
+          .retired_at = past.retired_at};
 }
 
 bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunteers) {
@@ -116,6 +118,11 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   if (!past.conflict.empty()) return refusal(past.conflict);
   if (auto obstacle = past.last ? resume(settings, past, volunteers, plan) : std::nullopt)
     return obstacle;
+  // Most of that job's disks are here, and make no whole save.
+  if (past.last && !goes_on(past, plan) && (past.has_majority() || settings.without_majority)) {
+    plan.retired.push_back(past.last->job);
+    plan.retired_at[past.last->job] = {past.last->run};
+  }
   // A new job has no voters yet, so only the --join hosts keep it from beginning twice.
   if (!goes_on(past, plan) && std::ranges::any_of(volunteers, &Volunteer::is_unchartered) &&
       (past.starts_over || !has_finished_before(past, volunteers))) {
@@ -199,6 +206,27 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
   return plan.superstep < std::max(past.last->job_save, Superstep{1}) || !past.has_majority() ||
          !past.last->voters.are_confirmed() || std::ranges::any_of(volunteers, has_newer) ||
          std::ranges::any_of(plan.origin_holders, is_on_no_disk);
+}
+
+// Whether a seat has no file of the last halt here, while a disk that had a seat is missing too.
+bool lacks_part_of_a_halt(const Past& past, const Plan& plan,
+                          const std::vector<Volunteer>& volunteers) {
+  if (!goes_on(past, plan) || plan.link.accepts_a_change) return false;
+  std::map<std::pair<std::uint64_t, std::size_t>, std::set<Seat>> halts;
+  for (const Volunteer& disk : volunteers) {
+    for (const SaveFile& file : disk.files) {
+      if (!is_line(file.save) && file.run >= plan.origin_run && names_file(*past.last, file))
+        halts[{file.run, file.seat_count}].insert(file.seat);
+    }
+  }
+  if (halts.empty()) return false;
+  const auto [run, seat_count] = halts.rbegin()->first;
+  std::set<Seat> present;
+  for (const Volunteer& disk : volunteers) {
+    if (disk.record && disk.record->job == plan.job && disk.record->run >= run)
+      present.insert(disk.record->seats.begin(), disk.record->seats.end());
+  }
+  return std::max(halts.rbegin()->second.size(), present.size()) < seat_count;
 }
 
 // No record of a protected job lacks voters, so no disk can lend the job's id to another start.
@@ -289,6 +317,9 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
     return KeepWaiting{};
   if (!obstacle && quiet < settings.cut_off && may_pass_over_a_save(plan, volunteers))
     return KeepWaiting{};
+  if (!obstacle && !settings.has_every_disk && quiet < wait_for_the_missing(settings, volunteers) &&
+      lacks_part_of_a_halt(past, plan, volunteers))
+    return KeepWaiting{};
   plan.run = name_run(plan.link, past.latest_run, random);
   plan.entries.try_emplace(kTimelineEntry, NamedEntry{plan.run});
   const std::size_t fewest = fewest_machines(settings, goes_on(past, plan));
@@ -326,6 +357,15 @@ ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape
 std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      std::vector<Volunteer> volunteers,
                                                      Duration quiet, std::uint64_t random) {
+  if (settings.first_run && has_one_time_flags(settings)) {
+    const std::optional<DiskRecord> last = recall(volunteers).last;
+    if (last && are_flags_used(settings, last->job, last->entries)) {
+      Settings plain = settings;
+      drop_one_time_flags(plain);
+      for (Volunteer& volunteer : volunteers) volunteer.resume_from.clear();
+      return draw_up_plan(plain, std::move(volunteers), quiet, random);
+    }
+  }
   if (volunteers.size() >= settings.machines)
     return plan_with(settings, std::move(volunteers), quiet, random);
   if (volunteers.size() >= fewest_machines(settings, true) &&

@@ -9,6 +9,7 @@
 #include "model/errors.hpp"
 #include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/origins.hpp"
+#include "protocol/seating.hpp"
 
 namespace polder {
 namespace {
@@ -108,6 +109,52 @@ std::optional<Ending> refuse_minority(const Settings& settings, const Past& past
                   "be running it. If they are not, pass --without-majority");
 }
 
+// The launcher may know of a later job save than these disks do.
+DiskRecord with_reported_save(const Settings& settings, DiskRecord last) {
+  const auto& reported = settings.reported_save;
+  if (reported && reported->first == last.job && settings.resume_from.empty())
+    last.job_save = std::max(last.job_save, reported->second);
+  return last;
+}
+
+// A flag that has stayed on the command must not cost the halt's saves.
+bool has_nothing_to_accept(const DiskRecord& last, const std::vector<Volunteer>& disks) {
+  auto own = disks | std::views::filter([&](const Volunteer& disk) {
+               return disk.record && disk.record->job == last.job && disk.record->run == last.run &&
+                      !std::ranges::all_of(disk.files, is_line, &SaveFile::save);
+             });
+  return !own.empty() && std::ranges::all_of(own, &Volunteer::has_nothing_to_accept);
+}
+
+void keep_as_fallback(const Shape& shape, Origins lines, Plan& plan) {
+  const Seating seating(shape, plan.machines);
+  if (lines.superstep() == Superstep{} || lines.seat_count != seating.seats().count) return;
+  plan.fallback = {lines.run, lines.superstep(), lines.is_archived};
+  for (const Pod pod : seating.pods()) {
+    Fallback::Part& part = plan.fallback.parts[pod] = {lines.saves[index(pod)]};
+    for (const Seat seat : seating.seats(pod)) part.holders.insert(lines.holders.extract(seat));
+  }
+}
+
+// Other seats start at the end of one superstep, and with no logs. So what they make of a halt's
+// saves is a line, which becomes a job save as soon as it has its copies.
+void regroup_as_a_line(Plan& plan) {
+  for (Save& origin : plan.origins) origin.point.level = kJobLevel;
+  plan.resumes_a_halt = false;
+  plan.observers.clear();
+}
+
+// Disks record a job save before the archive has it, and users hear of it only after that.
+void heed_archive(const Settings& settings, const DiskRecord& last,
+                  const std::vector<Volunteer>& disks, Plan& plan) {
+  for (const Volunteer& disk : disks) {
+    if (disk.archived.folder.empty()) continue;
+    const Superstep whole =
+        newest_whole(settings, last, {{.archived = disk.archived}}, Usable::kOnlyLines).superstep();
+    if (whole < plan.archived_save.value_or(plan.job_save)) plan.archived_save = whole;
+  }
+}
+
 void start_from(Origins origins, const Past& past, const std::vector<Volunteer>& disks,
                 bool is_changed, Plan& plan) {
   const DiskRecord& last = *past.last;
@@ -149,7 +196,7 @@ bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
 
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
-  const DiskRecord& last = *past.last;
+  const DiskRecord last = with_reported_save(settings, *past.last);
   Origins origins = newest_whole(settings, last, disks, Usable::kAllSaves);
   const bool differs = difference(last.fingerprint, plan.fingerprint).has_value();
   const bool has_no_save = std::max(origins.superstep(), last.job_save) == Superstep{};
@@ -166,8 +213,11 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   }
   // A changed program need not send what the logs of the old one hold. The fingerprint does not
   // show a change in its modules or libraries.
+  const bool keeps_a_halt = !differs && !std::ranges::all_of(origins.saves, is_line) &&
+                            has_nothing_to_accept(last, disks);
   const bool is_changed =
-      put_back || settings.accept_changed_program || settings.accept_changed_inputs;
+      put_back ||
+      ((settings.accept_changed_program || settings.accept_changed_inputs) && !keeps_a_halt);
   if (is_changed) origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
   if (origins.superstep() < last.job_save &&
       (!settings.accept_older_save || origins.superstep() == Superstep{})) {
@@ -181,6 +231,10 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   }
   const bool had_other_inputs = is_outdated(last.job, disks) && origins.run != last.run;
   start_from(std::move(origins), past, disks, is_changed || had_other_inputs, plan);
+  if (plan.former_seat_count) regroup_as_a_line(plan);
+  if (plan.resumes_a_halt)
+    keep_as_fallback(settings.shape, newest_whole(settings, last, disks, Usable::kOnlyLines), plan);
+  heed_archive(settings, last, disks, plan);
   return std::nullopt;
 }
 

@@ -24,9 +24,11 @@ bool is_needed(const Context& context) {
 // A resume may have found its files on any machine, whatever that one's duties are.
 bool needs_no_former_member(const JobDecisions& decisions, const Orders::Standing& orders,
                             const MemberReports& reports) {
-  return orders.copies_whole && decisions.is_origin_placed && reports.all([](const Report& report) {
-    return report.standing.has_files && report.standing.condition.store == StoreHealth::kSound;
-  });
+  return orders.copies_whole && decisions.is_origin_placed && reports.agree_on_placement() &&
+         reports.all([](const Report& report) {
+           return report.standing.has_files && report.standing.condition.files_whole &&
+                  report.standing.condition.store == StoreHealth::kSound;
+         });
 }
 
 // One that is stranded writes no files, and may need the former member as its spare.
@@ -71,7 +73,8 @@ bool Departure::may_hold_a_last_file() const {
   const Plan& plan = *context_.plan;
   return !context_.decisions.is_origin_placed &&
          std::ranges::any_of(files_, [&](const SaveFile& file) {
-           return file.job == plan.job && job_superstep(file.save) >= plan.superstep;
+           return file.job == plan.job &&
+                  (job_superstep(file.save) >= plan.superstep || file.run == plan.fallback.run);
          });
 }
 

@@ -31,6 +31,7 @@ std::map<std::string, std::string> entries_of(Plan plan, const Seating& seating,
     for (const Seat seat : seating.seats(pod)) {
       opening.origin_holders.insert(plan.origin_holders.extract(seat));
     }
+    if (auto part = plan.fallback.parts.extract(pod)) opening.fallback = std::move(part.mapped());
     for (const Member& member : opening.view.seats) {
       pages[keys::roll(member.id, pods)][member.id] = pod;
     }
@@ -138,6 +139,7 @@ void Directory::take(const StoreEntry& entry, std::vector<ViewNews>& views) {
     auto opening = decode<Opening>(entry.value);
     followed->second.origin = std::move(opening.origin);
     context_.plan->origin_holders.merge(opening.origin_holders);
+    context_.plan->fallback.parts.try_emplace(pod, std::move(opening.fallback));
     views.push_back({pod, std::move(opening.view)});
   }
 }

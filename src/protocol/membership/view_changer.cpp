@@ -81,7 +81,7 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
   };
   for (std::size_t seat = 0; seat < next.seats.size(); ++seat) {
     if (includes(staying, next.seats[seat].id)) continue;
-    if (!fill(seat, is_another_stranded ? Duration::zero() : 2 * kDeference)) {
+    if (!fill(seat, is_another_stranded ? Duration::zero() : 2 * kDeference) && !staying.empty()) {
       next.seats[seat] = least_loaded(next, seat, staying);
     }
   }
@@ -251,6 +251,7 @@ void ViewChanger::propose(const Change& change, const Save& base) {
 
   const PodView& view = context_.roster->view(pod_);
   PodView next = draft(change);
+  if (change.drained && includes(next.seats, change.drained->id)) return;  // its spare is gone
   const bool is_behind = view.base && ordinal(*view.base) > ordinal(base);
   next.base = is_behind ? view.base : base;
   const std::string key = context_.directory.view_key(pod_);

@@ -44,7 +44,9 @@ class ViewChanger {
   void prepare_to_replace(std::vector<Member> suspects, const Save& base);
   bool would_seat_a_spare(const Change& change) const;
   std::size_t domains_after(const Change& change) const {
-    return count_domains(draft(change).seats);
+    std::vector<Member> seats = draft(change).seats;
+    std::erase(seats, change.drained);  // which stays where nobody can take its seats
+    return count_domains(seats);
   }
   // With as many machines and domains, and with enough to go on if one of them is lost.
   bool would_leave_it_whole(const Change& change) const;

@@ -13,6 +13,7 @@
 #include "protocol/fingerprint.hpp"
 #include "protocol/identity.hpp"
 #include "protocol/lifecycle/link.hpp"
+#include "protocol/lifecycle/retirement.hpp"
 #include "protocol/lifecycle/voters.hpp"
 #include "protocol/messages/entries.hpp"
 #include "protocol/observations/cause_log.hpp"
@@ -105,12 +106,13 @@ struct DiskRecord {
   NamedEntries entries;
   std::vector<std::string> elders;      // as in the plan
   std::uint64_t seat_memory_bytes = 0;  // as in JobDecisions
+  Retirements retired_at;               // of `retired`. Earlier releases kept none
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, link, saved_with, observes, needs_causes,
                 last_line, printed_bytes, was_stopped, has_failed, elders, seat_memory_bytes,
-                entries)
+                entries, retired_at)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -119,7 +121,8 @@ struct ArchiveOffer {
   std::optional<DiskRecord> record;
   std::vector<SaveFile> files;  // not verified
   bool is_in_use = false;       // by a run that is alive
-  POLDER_FIELDS(folder, record, files, is_in_use)
+  std::set<JobId> unrecorded;   // the jobs that have files there, if the record cannot be read
+  POLDER_FIELDS(folder, record, files, is_in_use, unrecorded)
 };
 
 // Of a machine that has lately been sick.
@@ -154,9 +157,12 @@ struct Volunteer {
   std::optional<std::uint64_t> memory_bytes;  // that it has free for seats
   std::optional<std::size_t> host_number;     // in the list of hosts, if it was given one
   std::optional<Exclusion> exclusion;
+  // It was told to accept changes, but all that its record's run has read is as it was.
+  bool has_nothing_to_accept = false;
   POLDER_FIELDS(host_number, exclusion, is_unchartered, memory_bytes, causes, member, founder,
                 standby, fingerprint, record, files, archived, lost_record, unread_file, machines,
-                start_over, resume_from, own_job, former_job, callers, outdated, own_run)
+                start_over, resume_from, own_job, former_job, callers, outdated, own_run,
+                has_nothing_to_accept)
 };
 
 enum class Symptom : std::uint8_t {
@@ -206,6 +212,22 @@ struct CauseSource {
   POLDER_FIELDS(run, last, holders)
 };
 
+// The job save behind the halt's saves that a run starts from. A changed program or an archive can
+// resume only from that, so the run keeps it whole until it has a newer one.
+struct Fallback {
+  struct Part {
+    Save save;
+    std::map<Seat, std::vector<Member>> holders;
+    POLDER_FIELDS(save, holders)
+  };
+
+  std::uint64_t run = 0;
+  Superstep superstep{};  // 0 for none
+  bool is_archived = false;
+  std::map<Pod, Part> parts;
+  POLDER_FIELDS(run, superstep, is_archived, parts)
+};
+
 // How a run starts. Written once. In a large fleet's store it covers only the first few pods.
 struct Plan {
   JobId job{};
@@ -243,11 +265,14 @@ struct Plan {
   // The addresses of a few machines from all over the fleet. Through them, those that are left
   // after a halt find each other without the --join hosts.
   std::vector<std::string> elders;
-  POLDER_FIELDS(elders, job, run, fingerprint, views, origins, origin_holders, printed, superstep,
-                job_save, origin_run, former_seat_count, machines, first_seat_count, voters,
-                retired, link, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                last_line, needs_causes, causes, may_differ, prints_again, heirs, archived_voters,
-                entries)
+  Retirements retired_at;
+  Fallback fallback;
+  std::optional<Superstep> archived_save;  // the archive's newest, if it lacks `job_save`
+  POLDER_FIELDS(retired_at, fallback, archived_save, elders, job, run, fingerprint, views, origins,
+                origin_holders, printed, superstep, job_save, origin_run, former_seat_count,
+                machines, first_seat_count, voters, retired, link, saved_with, starts_over,
+                is_archived, resumes_a_halt, observers, last_line, needs_causes, causes, may_differ,
+                prints_again, heirs, archived_voters, entries)
 };
 
 // The same for one pod that the plan in the store does not cover.
@@ -255,7 +280,8 @@ struct Opening {
   PodView view;
   Save origin;
   std::map<Seat, std::vector<Member>> origin_holders;
-  POLDER_FIELDS(view, origin, origin_holders)
+  Fallback::Part fallback;
+  POLDER_FIELDS(view, origin, origin_holders, fallback)
 };
 
 // Where the machines of those pods start.

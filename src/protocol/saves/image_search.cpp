@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t kTriesAtDueHolders = 6;
 constexpr std::size_t kTriesInVain = 100;  // in ten seconds
 
+bool is_of_the_fallback(const Context& context, const Item& item) {
+  const std::optional<SaveFile> file = fallback_file(context, item.seat);
+  return file && item == item_of(context, *file);
+}
+
 std::vector<Member> due_holders(const Context& context, const Item& item,
                                 const Orders::Standing& orders) {
   const Roster& roster = *context.roster;
@@ -38,8 +43,10 @@ std::vector<Member> due_holders(const Context& context, const Item& item,
   if (item == file_item(context, item.seat, plan.superstep) && !plan.former_seat_count) {
     std::ranges::for_each(plan.origin_holders.at(item.seat), add);
   }
-  std::ranges::for_each(roster.file_holders(item.seat), add);
   const Pod pod = context.seating.pod_of(item.seat);
+  if (is_of_the_fallback(context, item))
+    std::ranges::for_each(plan.fallback.parts.at(pod).holders.at(item.seat), add);
+  std::ranges::for_each(roster.file_holders(item.seat), add);
   for (const Pod either : {pod, roster.next(pod)}) {
     for (const Member& former : former_members(roster.view(either))) {
       if (!context.post.is_gone(former.id)) add(former);
@@ -65,11 +72,24 @@ Item file_item(const Context& context, Seat seat, Superstep job_save) {
   return Item::image(seat, context.part_of(job_save, context.seating.pod_of(seat)));
 }
 
+std::optional<SaveFile> fallback_file(const Context& context, Seat seat) {
+  const Plan& plan = *context.plan;
+  if (plan.fallback.superstep == Superstep{} || context.decisions.job_save > plan.superstep)
+    return std::nullopt;
+  const Save& save = plan.fallback.parts.at(context.seating.pod_of(seat)).save;
+  return SaveFile{.job = plan.job,
+                  .seat = seat,
+                  .save = save,
+                  .run = plan.fallback.run,
+                  .seat_count = context.seating.seats().count};
+}
+
 bool ImageSearch::is_in_vain() const { return due_holders_tried + strangers_tried > kTriesInVain; }
 
 void ImageSearch::ask(Context& context, const Item& item, const Orders::Standing& orders) {
   if (!asking.allows(context.now, kHeartbeat)) return;
-  const bool widens = item == file_item(context, item.seat, context.decisions.job_save) &&
+  const bool widens = (item == file_item(context, item.seat, context.decisions.job_save) ||
+                       is_of_the_fallback(context, item)) &&
                       due_holders_tried > kTriesAtDueHolders + strangers_tried;
   const std::vector<Member> holders =
       widens ? strangers(context, item.seat) : due_holders(context, item, orders);

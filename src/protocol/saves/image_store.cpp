@@ -1,6 +1,7 @@
 #include "protocol/saves/image_store.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/codec.hpp"
 #include "protocol/saves/former_seats.hpp"
@@ -272,6 +273,24 @@ void ImageStore::store(Superstep line, const Orders::Standing& orders) {
   }
 }
 
+std::optional<SaveFile> ImageStore::missing_fallback() const {
+  for (const Seat seat : std::views::reverse(file_duties_)) {
+    std::optional<SaveFile> file = fallback_file(context_, seat);
+    if (file && !files_.is_synced(item_of(context_, *file))) return file;
+  }
+  return std::nullopt;
+}
+
+// Its files pass through memory one at a time. Third copies come last: they are fetched from the
+// seat's own pod, which may first have to read the archive.
+void ImageStore::store_fallback(const Orders::Standing& orders) {
+  const std::optional<SaveFile> file = missing_fallback();
+  if (!file) return;
+  const Item item = item_of(context_, *file);
+  if (files_.find(item)) return;
+  holds(item) ? files_.write(*file, images_.at(item).frame) : seek(item, orders, true);
+}
+
 // A line that has not counted here may have counted elsewhere, and another pod then has nothing
 // older. Its output may not be printed, so it is written as a save of the pod's own, with no log.
 void ImageStore::write_own_saves(const Save& base, bool can_replay) {
@@ -310,6 +329,7 @@ void ImageStore::follow(const Orders::Standing& orders) {
   copy_stock(orders);
   const JobDecisions& decisions = context_.decisions;
   store(decisions.job_save, orders);
+  store_fallback(orders);
   if (decisions.storing > decisions.job_save) store(decisions.storing, orders);
   drop_unneeded(orders);
 }
@@ -355,7 +375,7 @@ std::vector<Holding> ImageStore::holdings(const Save& base) const {
 
 bool ImageStore::has_its_files() const {
   const JobDecisions& decisions = context_.decisions;
-  return has_stored(decisions.job_save) &&
+  return has_stored(decisions.job_save) && !missing_fallback() &&
          (decisions.storing > decisions.saved || has_stored(decisions.storing));
 }
 
@@ -370,7 +390,7 @@ Condition ImageStore::condition() const {
           .owes_third = std::ranges::any_of(
               file_duties_,
               [&](Seat seat) { return is_third(seat) && !has_synced(seat, decisions.storing); }),
-          .files_whole = has_stored(decisions.job_save),
+          .files_whole = has_stored(decisions.job_save) && !missing_fallback(),
           .placement = context_.roster->placement(*pod_),
           .done = true,
           .unfound = seeks_in_vain ? decisions.job_save : Superstep{}};

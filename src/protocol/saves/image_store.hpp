@@ -69,6 +69,8 @@ class ImageStore {
   SaveFiles::Reading& read(const Item& item);
   void copy_stock(const Orders::Standing& orders);
   void store(Superstep line, const Orders::Standing& orders);
+  std::optional<SaveFile> missing_fallback() const;  // the first that it has yet to sync
+  void store_fallback(const Orders::Standing& orders);
   bool is_own_image(const Item& item) const;  // of a seat of this pod
   bool is_third(Seat seat) const;             // this machine keeps no copy of it in memory
   bool has_synced(Seat seat, Superstep line) const;

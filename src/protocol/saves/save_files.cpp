@@ -5,6 +5,7 @@
 #include "model/codec.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/saves/former_seats.hpp"
+#include "protocol/saves/image_search.hpp"
 
 namespace polder {
 namespace {
@@ -45,6 +46,9 @@ bool SaveFiles::is_of_this_history(const SaveFile& file) const {
            ends_job_superstep(file.save) && job_superstep(file.save) == plan.superstep &&
            find(item_of(context_, file)) == nullptr;
   }
+  if (file.run == plan.fallback.run &&
+      file.save.point == SavePoint{kJobLevel, plan.fallback.superstep})
+    return true;
   if (file.run != plan.origin_run) return file.run == plan.run;
   if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
   // The plan may rely on a log that only the holders that it names have.
@@ -85,6 +89,10 @@ void SaveFiles::note_written(const SaveFile& file) {
 
 void SaveFiles::note_archived(Pod pod) {
   const Plan& plan = *context_.plan;
+  for (const Seat seat : context_.seating.seats(pod)) {
+    const std::optional<SaveFile> file = fallback_file(context_, seat);
+    if (file && plan.fallback.is_archived) archived_[item_of(context_, *file)] = {*file};
+  }
   const Save& origin = context_.directory.origin(pod);
   if (!plan.is_archived || !is_line(origin)) return;
   const Seating saved(context_.settings.shape, plan.former_seat_count.value_or(plan.machines));
@@ -123,7 +131,19 @@ std::optional<SaveFiles::Reading> SaveFiles::note_read(const Item& item, bool is
   return std::nullopt;
 }
 
+// No record names them any more, and in a long superstep they would fill the disk.
+void SaveFiles::delete_earlier_halts() {
+  const Plan& plan = *context_.plan;
+  std::erase_if(foreign_files_, [&](const SaveFile& file) {
+    const bool old = file.job == plan.job && !is_line(file.save) && file.run < plan.origin_run &&
+                     plan.link.descends_from(file.run);
+    if (old) context_.emit(effect::DeleteFile{file});
+    return old;
+  });
+}
+
 void SaveFiles::delete_outdated() {
+  if (context_.decisions.is_origin_placed) delete_earlier_halts();
   const Superstep job_save = context_.decisions.job_save;
   if (job_save == context_.plan->superstep) return;  // a changed program needs the last line
   std::erase_if(files_, [&](const auto& entry) {

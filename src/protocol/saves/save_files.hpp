@@ -42,6 +42,7 @@ class SaveFiles {
   };
 
   bool is_of_this_history(const SaveFile& file) const;
+  void delete_earlier_halts();
 
   Context& context_;
   std::map<Item, File> files_;

@@ -1,0 +1,13 @@
+# A finished job's disk hid the only record of a saved job
+
+**Found by** the simulator, at seed 200149587.
+
+**How it showed.** A new job began at once, a moment before the disk with job save 5 came.
+
+**Cause.** The only record here was a spare's, with no save. Another command's finished job outranked it by its majority, so nothing made the planner wait.
+
+**Fix.** The command's own unfinished job ranks above that.
+
+**Cost.** None.
+
+**Test.** `Planner.DemandsAMajorityOnOneRecordBesideTheDisksOfAFinishedJob`.

@@ -130,8 +130,14 @@ def test_it_comes_through_newer_weather_crashes_and_a_resume(folder, start_job):
     job.launcher.send_signal(signal.SIGTERM)
     assert job.finish().status == 75
 
-    end = round(job.status()["progress"]["now"]) + LONGEST_PERIOD + END
+    # The status lags, so a copy of the job tells how far the save has come.
     options = f"{CLUSTER} --accept-changed-inputs"
+    twin = shutil.copytree(job.directory, folder / "twin")
+    probe = start_job(options, *forecast(live(1)), directory=twin)
+    [now] = wait_until(lambda: re.findall(r"at (\S+) s, kept the old", probe.stderr), "its time")
+    probe.kill()
+
+    end = round(float(now)) + LONGEST_PERIOD + END
     job = start_job(options, *forecast(live(end)), directory=job.directory)
     result = job.finish()
     assert job.status()["resumed_from"]

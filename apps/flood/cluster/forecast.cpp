@@ -189,6 +189,7 @@ class Forecast {
       clock.follow(problem_);
       stretch_.reset();
     }
+    show_progress(clock.standing_time());
     if (clock.finished(problem_)) return;
     for (const polder::Step& step : outer.pod().once()) {
       if (is_guessed) stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);

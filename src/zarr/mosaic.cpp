@@ -132,8 +132,13 @@ std::vector<fs::path> Drafts::files_of(const Series& series, Index number,
 
 void Drafts::show(const Draft& draft, Index number, Index frame) const {
   const Progress progress(mosaic_.frames(), frame, mosaic_.group_.member());
-  const std::vector<fs::path> drafts = files_of(series(), number, draft);
-  const std::vector<fs::path> chunks = files_of(mosaic_.frames(), frame, draft);
+  std::vector<fs::path> drafts = files_of(series(), number, draft);
+  std::vector<fs::path> chunks = files_of(mosaic_.frames(), frame, draft);
+  for (auto at = progress.does_without_lost_files() ? std::ssize(drafts) : 0; at-- > 0;) {
+    if (fs::exists(drafts[at])) continue;
+    drafts.erase(drafts.begin() + at);
+    chunks.erase(chunks.begin() + at);
+  }
   const auto bytes_of = [&](std::size_t at) {
     std::optional<std::string> bytes = read_file(drafts[at]);
     if (!bytes) bytes = read_file(chunks[at]);  // this is a replay
@@ -178,7 +183,9 @@ void Drafts::publish(const Describe& describe) const {
     const Index first_frame = step.get(mosaic_.written_);
     try {
       const bool describes = describe && step.rank() == 0 && !drafts.empty();
-      if (describes && step.number() == kCopy) Progress(mosaic_.frames(), first_frame, 0).begin();
+      const Progress first(mosaic_.frames(), first_frame, 0);
+      if (describes) first.require_earlier_frames();
+      if (describes && step.number() == kCopy) first.begin();
       for (Index at = 0; describe && at < std::ssize(drafts); ++at) {
         if (step.number() == kCopy) {
           show(drafts[at], first_draft + at, first_frame + at);

@@ -32,16 +32,6 @@ std::optional<Point<3>> stored_chunk(const fs::path& folder, std::size_t dimensi
   return chunk;
 }
 
-void require_earlier_frames(const Progress& progress) {
-  const auto text = read_file(progress.folder() / ".zarray");
-  const bool has_all = text && Json::parse(*text).at("shape").at(0) >= progress.write();
-  if (has_all && !progress.is_marked_by_another_job()) return;
-  throw std::runtime_error(fmt::format(
-      "the {} frames that this job has written are {}. Put them back to resume, or pass "
-      "--start-over",
-      progress.write(), has_all ? "replaced by another job's" : "gone"));
-}
-
 }  // namespace
 
 Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path& store,
@@ -94,7 +84,6 @@ Writer Output::writer(Index written) const {
 
 void Output::check(const Writer& to) const {
   if (!framed_ || to.progress().write() == 0) return;
-  require_earlier_frames(to.progress());
   const Json array = Json::parse(read_file(folder_ / ".zarray").value());
   const Json own = Json::parse(to.description(dtype_));
   if (array["dtype"] != own["dtype"] ||

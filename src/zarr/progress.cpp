@@ -13,6 +13,8 @@ namespace polder::zarr {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kWaiverFile = ".do-without";
+
 void Series::settle(const Group& group) const {
   if (group.member() != 0) return;
   worker->settle_with(written.id, [series = *this](Index writes, core::Settling when) {
@@ -53,9 +55,26 @@ bool Progress::is_of_this_run(const Mark& mark) const {
   return mark.job == series_.worker->job_id() && mark.run == series_.worker->run_id();
 }
 
-bool Progress::is_marked_by_another_job() const {
+bool Progress::does_without_lost_files() const {
+  return (series_.kind == Series::kMosaicFrames || series_.kind == Series::kDrafts) &&
+         fs::exists(folder() / kWaiverFile);
+}
+
+// A mosaic's program need not describe every frame, and chooses what a missing one reads as.
+void Progress::require_earlier_frames() const {
+  const bool is_mosaic = series_.kind == Series::kMosaicFrames;
+  if (write_ == 0 || (series_.kind != Series::kFrames && !is_mosaic)) return;
+  const Mark found = mark();
   const std::uint64_t own = series_.worker->job_id();
-  return mark().job.value_or(own) != own;
+  const bool has_all = shown_frames(folder()) >= write_ ||
+                       (is_mosaic && (found.count + 1 >= 2 * place_ || does_without_lost_files()));
+  if (has_all && found.job.value_or(own) == own) return;
+  throw std::runtime_error(
+      fmt::format("the {} frames that this job has written are {}. Put them back to resume, or {}",
+                  write_, has_all ? "replaced by another job's" : "gone",
+                  is_mosaic ? fmt::format("empty that folder and create '{}' to go on without them",
+                                          (folder() / kWaiverFile).string())
+                            : "pass --start-over"));
 }
 
 void Progress::withdraw() const {

@@ -44,7 +44,9 @@ class Progress {
   // Whether a later write has begun.
   bool is_overtaken() const { return mark().count > 2 * place_ + 1; }
 
-  bool is_marked_by_another_job() const;
+  // The first member calls this in each superstep of a write, since a run may start in any.
+  void require_earlier_frames() const;
+  bool does_without_lost_files() const;  // by the user's leave
 
   // The first member calls this a superstep before any other member changes a file. Unless this
   // run has already begun the write, it moves the mark, also backward, and hides what is about to

@@ -35,6 +35,12 @@ fs::path summary_of(const fs::path& array) { return array.parent_path() / ".zmet
 
 }  // namespace
 
+Index shown_frames(const fs::path& array) {
+  const Json description = read_json(array / ".zarray");
+  const Json::json_pointer frames("/shape/0");
+  return description.contains(frames) ? description.at(frames).get<Index>() : 0;
+}
+
 void hide_array(const fs::path& array) {
   remove_file(summary_of(array));
   remove_file(array / ".zarray");

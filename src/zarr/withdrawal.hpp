@@ -11,6 +11,8 @@ namespace polder::zarr {
 
 using Rewrite = std::function<void(const std::filesystem::path&, std::string_view)>;
 
+Index shown_frames(const std::filesystem::path& array);
+
 void hide_array(const std::filesystem::path& array);
 
 // All but the first `count`.

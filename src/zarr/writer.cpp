@@ -113,7 +113,8 @@ void Writer::join(const Box<3>& chunk) const {
     const fs::path source = piece_path(chunk, member);
     auto piece = read_file(source);
     // A replay: pieces go only once they are joined. A draft may have gone since.
-    if (!piece && (grid_.is_draft || fs::exists(path))) return;
+    if (!piece && (grid_.is_draft || fs::exists(path) || progress_.does_without_lost_files()))
+      return;
     if (piece) piece = decompress("blosc", std::move(*piece), box.size() * element_size_);
     if (!piece) {
       throw std::runtime_error(fmt::format(
@@ -133,6 +134,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
     try {
       const Writer writer = phases.writer(earlier);
       const Progress& progress = writer.progress();
+      if (leads) progress.require_earlier_frames();
       if (step.number() == kWithdraw) {
         if (leads) progress.begin([&] { phases.check(writer); });
       } else if (step.number() == kWrite) {

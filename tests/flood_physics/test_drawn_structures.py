@@ -119,6 +119,15 @@ def test_a_wide_pump_keeps_its_ends_on_their_sides(lab, draw):
     check([near("drained", 4 * (2 - out.depth[:, :20]).sum(), 600, 0.001), conserved(out)])
 
 
+@pytest.mark.xfail(strict=True, reason="strands keep their side only of drawn levees")
+def test_a_wide_pump_keeps_its_ends_on_their_sides_of_a_dike_of_the_terrain(lab):
+    grid = Grid(40, 40, 2)
+    pump = {"from": [36, 35], "to": [46, 45], "discharge": 1, "width": 30}
+    keys = dict(manning=0.03, initial_level=2, duration=600, pump=[pump])
+    out = lab.run(grid, terrain=9.0 * (grid.x == 41), **keys)
+    check([near("drained", 4 * (2 - out.depth[:, :20]).sum(), 600, 0.001)])
+
+
 def test_a_pump_does_not_surge_when_the_step_shortens(lab):
     grid, bed = Grid(130, 30, 10), np.full((30, 130), np.nan)
     bed[2:7, :6] = -0.8
@@ -143,7 +152,15 @@ def test_a_pump_does_not_surge_when_the_step_shortens(lab):
 
 @pytest.mark.parametrize("draw", range(6))
 def test_a_drowned_culvert_is_steady(lab, draw):
-    cell, width, fall = [1, 2, 4][draw % 3], lab.pick(2, 5), lab.pick(0.03, 0.4)
+    check_drowned_culvert(lab, [1, 2, 4][draw % 3], lab.pick(2, 5), lab.pick(0.03, 0.4))
+
+
+@pytest.mark.xfail(strict=True, reason="it hears of its outlet's level late")
+def test_a_drowned_culvert_feeds_no_seiche(lab):
+    check_drowned_culvert(lab, 1, 4.1, 0.069)
+
+
+def check_drowned_culvert(lab, cell, width, fall):
     grid = Grid(49, 30, cell)
     bed = np.where(abs(grid.x / cell - 24.5) < 4.5, 20.0, 0)
     ends = {"from": [19.5 * cell, 15.5 * cell], "to": [29.5 * cell, 15.5 * cell]}

@@ -45,11 +45,15 @@ float level_in(Volume amount) {
 }
 
 // Rounding makes under a millionth. An earlier run's error is not this one's.
-void check_balance(std::span<const Report> reports) {
+void check_balance(const Problem& problem, std::span<const Report> reports) {
   constexpr double kMostError = 1e-3;
   const Balance& last = reports.back().balance;
   double water = last.inflow + last.rain + std::abs(last.level);
   for (const Report& report : reports) water = std::max(water, report.balance.stored);
+  // What flows from one level to another shows in no column, but is rounded all the same.
+  constexpr double kCellsPassed = 1e4;  // at 1 m/s, for as much again
+  if (!problem.levels.empty())
+    water *= 1 + (reports.back().time - problem.start_time) / problem.cell_size / kCellsPassed;
   const double error = last.error() - reports.front().balance.error();
   if (std::abs(error) <= kMostError * water) return;
   throw InputError(fmt::format(
@@ -210,7 +214,7 @@ std::vector<Report> make_reports(const Problem& problem, std::span<const Ledger:
     reports.push_back(make_report(problem, number, {&amounts[number * items], items},
                                   number == 0 ? problem.earlier.totals : reports.back().totals));
   }
-  if (count > 0) check_balance(reports);
+  if (count > 0) check_balance(problem, reports);
   return reports;
 }
 

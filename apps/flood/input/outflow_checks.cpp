@@ -108,24 +108,24 @@ Requirement no_dammed_river(const Shared& scenario, const std::string& place) {
   const auto check = [=](std::span<const Finding> least) {
     const Finding& way_out = least[0];
     const Finding& valley = least[1];
-    const Finding& dam = least[least[2].value == kCourseUnknown ? 3 : 2];
+    const Finding& dam = least[2].value == kCourseUnknown ? least.back() : least[2];
     if (valley.exists() && initial_surface(scenario->problem, valley) + kHarmlessRise <
                                initial_surface(scenario->problem, way_out))
       check_rise(*scenario, valley, way_out.value - valley.value, place);
     check_rise(*scenario, dam, -dam.value, place);
   };
+  Requirement requirement{
+      {[=](const Window& cells) { return lowest_way_out(scenario->problem, cells); },
+       [=](const Window& cells) { return lowest_valley_on_rim(scenario->problem, cells); },
+       [=](const Window& cells) { return worst_dam_below_sources(scenario->problem, cells); }},
+      check};
   // Water whose course is unknown may get to any valley.
-  const auto anywhere = [=](const Window& cells) {
-    const Window grid = scenario->problem.grid();
-    return grid.size() > kCellsAlwaysFollowed
-               ? worst_dam_on_rim(scenario->problem, cells, {&grid, 1})
-               : Finding();
-  };
-  return {{[=](const Window& cells) { return lowest_way_out(scenario->problem, cells); },
-           [=](const Window& cells) { return lowest_valley_on_rim(scenario->problem, cells); },
-           [=](const Window& cells) { return worst_dam_below_sources(scenario->problem, cells); },
-           anywhere},
-          check};
+  if (const Window grid = scenario->problem.grid(); grid.size() > kCellsAlwaysFollowed) {
+    requirement.searches.emplace_back([=](const Window& cells) {
+      return worst_dam_on_rim(scenario->problem, cells, {&grid, 1});
+    });
+  }
+  return requirement;
 }
 
 }  // namespace

@@ -75,6 +75,8 @@ class Chains : public testing::Test {
           .retired = drawn.retired,
           .link = drawn.link};
       disk.record->retired_at = drawn.retired_at;
+      disk.record->given_up = drawn.given_up;
+      disk.record->entries = drawn.entries;
       if (work.job_save > 0) disk.files.clear();
       for (const Seat seat : Range<Seat>{{}, kSeats}) {
         const std::uint64_t parent = drawn.link.accepts_a_change ? 0 : drawn.link.parent;
@@ -329,6 +331,50 @@ TEST_F(Chains, ARecordIsBoundedAndAnOfferIsBrief) {
   disks[0].record->ids = {MachineId{99}};
   EXPECT_LT(size_of(abridged(disks[0])), 1000);
   EXPECT_THAT(refusal(disks + earliest), HasSubstr("2 histories")) << "nothing is guessed";
+}
+
+TEST_F(Chains, AHistoryThatForkedWithinTheNamedRunDoesNotStandForIt) {
+  Disks restored = disks;
+  run(restored, {20});
+  resume_from = name_of_run(disks[0].record->run);
+  EXPECT_THAT(refusal(restored), HasSubstr("no history on these disks has run"));
+}
+
+TEST_F(Chains, AChoiceIsNotMadeAgainForALaterSaveOfTheSameRun) {
+  Disks late = disks;
+  for (Volunteer& disk : late) {
+    disk.record->job_save = Superstep{30};
+    for (SaveFile& file : disk.files) file.save = line_at(30);
+  }
+  resume_from = name_of_run(disks[0].record->run);
+  run(disks, {70});
+  EXPECT_THAT(refusal(disks + late), HasSubstr("Run " + resume_from + "-30 is at superstep 30"));
+  resume_from += "-30";
+  EXPECT_EQ(start(disks + late), 30);
+}
+
+TEST_F(Chains, AChoiceCanBeTakenBackUntilTheNextJobSave) {
+  Disks all = disks;
+  const std::string far = run(all, {50});
+  const std::string near = run(disks, {20});
+  all = disks + all;
+  for (const std::string& name : {near, far, near}) {
+    resume_from = name;
+    EXPECT_EQ(start(all), name == far ? 50 : 20);
+    run(all, {});
+  }
+  run(all, {25});
+  resume_from = far;
+  EXPECT_THAT(refusal(all), HasSubstr("no history on these disks has run"));
+}
+
+TEST_F(Chains, ATornSaveBesideALostRecordKeepsAnOldDiskFromPassingForTheNewest) {
+  Disks old = disks;
+  run(disks, {28});
+  old[0].archived.files = {disks[0].files.front()};
+  EXPECT_THAT(refusal(old), HasSubstr("--accept-older-save to go back to superstep 10"));
+  settings.accept_older_save = true;
+  EXPECT_EQ(start(old), 10);
 }
 
 class LentDisks : public Chains, public testing::WithParamInterface<const char*> {

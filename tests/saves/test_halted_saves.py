@@ -1,5 +1,7 @@
 """What a job has reported outlasts its halts, and flags that hold for one run act once."""
 
+import contextlib
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -7,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from faults.injuries import members, polder, signal_all, spares, wait_until_protected
-from local_cluster import signal_processes, wait_until
+from local_cluster import run, signal_processes, wait_until
 from scripted import PYTHON_ENV, script
 
 HALTED = 75
@@ -127,3 +129,31 @@ def test_start_over_spares_an_archived_save_whose_record_it_cannot_read(start):
     Path("away").rename("job")
     assert total(start("--archive archive --start-over")) == 45
     assert not list(Path("archive/saves").iterdir())
+
+
+@pytest.fixture
+def make_read_only():
+    if os.geteuid() != 0:
+        pytest.skip("only root can mount")
+    with contextlib.ExitStack() as mounts:
+
+        def mount(folder):
+            assert run("mount", "-o", "bind,ro", folder, folder).status == 0
+            mounts.callback(run, "umount", "-l", folder)
+
+        yield mount
+
+
+def test_a_resume_leaves_out_a_read_only_disk(make_read_only, start, tmp_path):
+    cut_power(start())
+    make_read_only(tmp_path / "job/m4")
+    assert total(start()) == 45
+
+
+def test_a_dir_that_turns_read_only_halts_the_job(make_read_only, start):
+    job = start(f"{IMPATIENT} --spares 1", steps=100000)
+    victim = members(wait_until_protected(job, also=lambda status: status["saved"] == 2), 1)[:1]
+    make_read_only(job.directory)
+    signal_all(victim, signal.SIGKILL)  # so that the others write
+    result = job.finish()
+    assert result.status == HALTED and "job save at superstep 2" in result.stderr

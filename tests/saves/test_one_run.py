@@ -108,6 +108,18 @@ def test_blank_join_hosts_wait_for_the_saved_hosts_that_have_called(fleet):
     assert blank.wait_for_superstep(1)["resumed_from"] == saved
 
 
+def test_blank_join_hosts_that_come_late_join_the_resume(fleet):
+    fleet.options = "--shape 3 --machines 3 --save-every job=2"
+    fleet.replace_the_join_hosts()
+    saved = fleet.stop(range(3, 6))
+    for number in range(3):
+        shutil.rmtree(fleet.agents[number].directory)
+    agents = fleet.start([0, 3, 4, 5])
+    wait_until(lambda: any(agent.stdout for agent in agents), "the resume")
+    for agent in agents + fleet.start([1, 2]):
+        assert agent.wait_for(lambda status: status["saved"] > saved)["resumed_from"] == saved
+
+
 def test_no_save_counts_in_an_archive_that_one_host_has_not_mounted(fleet, tmp_path):
     fleet.options = "--shape 3 --machines 3 --cut-off-after 5 --save-every job=2"
     fleet.own_options = {number: f"--archive {tmp_path}/archive" for number in range(2)}

@@ -84,6 +84,7 @@ void Archive::offer_to(Volunteer& self) const {
   std::vector<SaveFile>& files = self.archived.files = newest_whole_saves(listing.files);
   self.archived.folder = directory_;
   if (!record) {
+    files = listing.files;
     for (const auto& [name, count] : saves_.count_names())
       self.archived.unrecorded.insert(name.job);
     return;

@@ -1,6 +1,7 @@
 #include "agent/disk/folder.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -101,6 +102,10 @@ void claim_folder(const fs::path& folder, FolderUse use) {
 bool is_free_for_a_machine(const fs::path& folder) {
   if (!is_there(folder)) return true;
   return fs::is_directory(folder) && (is_unused(folder) || is_polders(folder));
+}
+
+bool is_read_only(const fs::path& folder) {
+  return ::access(folder.c_str(), W_OK) != 0 && errno == EROFS;
 }
 
 void mark_machine_folder(const fs::path& folder) {

@@ -37,6 +37,9 @@ void claim_folder(const std::filesystem::path& folder, FolderUse use);
 // Whether a launcher may give this folder to a machine: it is missing, or it is Polder's.
 bool is_free_for_a_machine(const std::filesystem::path& folder);
 
+// As a file system becomes after an error.
+bool is_read_only(const std::filesystem::path& folder);
+
 // Makes such a folder if need be. Its agent will say so if that has failed.
 void mark_machine_folder(const std::filesystem::path& folder);
 

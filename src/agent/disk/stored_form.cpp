@@ -42,7 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprin
                                                 voters, ids, retired, link, saved_with, observes,
                                                 needs_causes, last_line, printed_bytes, was_stopped,
                                                 has_failed, elders, seat_memory_bytes, entries,
-                                                retired_at)
+                                                retired_at, given_up)
 
 namespace {
 

@@ -99,8 +99,13 @@ void LocalRun::choose_machines() {
   std::vector<std::pair<unsigned, DiskRecord>> disks;
   for (const auto& [number, path] : machine_directories(options_.directory)) {
     const auto [record, loss] = read_record(path);
-    if (!record && loss.empty()) continue;
-    disks.emplace_back(number, record.value_or(DiskRecord()));
+    if (is_read_only(path)) {
+      terminal().say(fmt::format("{} cannot be written, so it is left out", path.string()));
+    } else if (record || !loss.empty()) {
+      disks.emplace_back(number, record.value_or(DiskRecord()));
+    } else {
+      continue;
+    }
     next_number_ = number + 1;
   }
   std::ranges::stable_sort(disks, std::greater(),
@@ -163,7 +168,7 @@ void LocalRun::on_end(pid_t pid, ProcessEnd end) {
 
   // An agent that cannot write its report has said why itself.
   const std::optional<AgentReport> report = read_report(directory_of(machine));
-  if (end.signal != 0 || (report && report->left)) return;
+  if (end.signal != 0 || (report && report->left) || (!is_starting_ && !machine.has_joined)) return;
   for (const Outcome outcome : {Outcome::kFailed, Outcome::kRefused, Outcome::kHalted}) {
     if (end.status != exit_status(outcome)) continue;
     unreported_ending_ = {outcome, fmt::format("{} could not go on", machine.name())};

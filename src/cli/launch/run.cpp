@@ -99,6 +99,7 @@ void take_over(const std::filesystem::path& directory) {
     }
   }
   for (const auto& [number, path] : machine_directories(directory)) {
+    if (is_read_only(path)) continue;
     const DirectoryLock has_exited(path);
     remove_report(path);
   }

@@ -258,6 +258,11 @@ std::optional<JobStatus> read_job_status(const fs::path& directory) {
   if (auto own = read_machine_status(directory)) return merge({std::move(*own)}, false, is_held);
   std::vector<MachineStatus> machines;
   for (const auto& [number, path] : machine_directories(directory)) {
+    // A launcher makes a key for each run, but cannot remove an earlier run's report from there.
+    std::error_code missing;
+    if (is_read_only(path) && fs::last_write_time(path / kReportFile, missing) <
+                                  fs::last_write_time(directory / kKeyFile, missing))
+      continue;
     if (auto machine = read_machine_status(path)) machines.push_back(std::move(*machine));
   }
   if (machines.empty() && !is_held) return std::nullopt;

@@ -58,6 +58,8 @@ void catch_up(DiskRecord& record, const DiskRecord& copy) {
   record.was_stopped = record.was_stopped || copy.was_stopped;
   record.finished = record.finished || copy.finished;
   if (copy.finished && copy.fingerprint.empty()) record.fingerprint.clear();
+  if (record.given_up.empty()) record.given_up = copy.given_up;
+  if (record.job_save > record.link.superstep || record.finished) record.given_up.clear();
   if (copy.saved_with.empty()) record.saved_with.clear();
   if (copy.link.followed.size() > record.link.followed.size()) record.link = copy.link;
   take_newer(record.entries, copy.entries);
@@ -295,8 +297,10 @@ std::uint64_t name_run(const ChainLink& link, std::uint64_t latest_run, std::uin
 Volunteer abridged(Volunteer volunteer) {
   if (!volunteer.record || volunteer.founder) return volunteer;
   DiskRecord& record = *volunteer.record;
-  if (std::ranges::none_of(record.ids, [&](MachineId id) { return record.voters.includes(id); }))
+  if (std::ranges::none_of(record.ids, [&](MachineId id) { return record.voters.includes(id); })) {
     keep_newest(record.link.followed, kMostFollowedInBrief);
+    record.given_up.clear();
+  }
   return volunteer;
 }
 

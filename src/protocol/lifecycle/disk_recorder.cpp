@@ -58,7 +58,10 @@ DiskRecord DiskRecorder::draft() const {
       take_newer(draft.entries, record_->entries);
     }
   }
-  if (draft.job_save <= plan.superstep) draft.saved_with = plan.saved_with;
+  if (draft.job_save <= plan.superstep) {
+    draft.saved_with = plan.saved_with;
+    draft.given_up = plan.given_up;
+  }
   draft.ids.insert(context_.self.id);
   return draft;
 }

@@ -11,6 +11,7 @@ namespace {
 // A disk that has been away for more jobs than this is refused until it is cleared.
 constexpr std::size_t kMostRetired = 64;
 constexpr std::size_t kMostNamed = 6;
+constexpr std::size_t kMostGivenUp = 4;
 
 // What is left of one job.
 struct Trace {
@@ -21,6 +22,7 @@ struct Trace {
   bool is_alike = false;           // the command could resume it, at most with a change accepted
   bool is_done = false;            // this very command has finished it
   std::optional<JobId> successor;  // a job like it that has retired it, in vain
+  std::map<std::uint64_t, DiskRecord> given_up;  // by run
 
   const DiskRecord& record() const { return chain.tips.front().record; }
   bool has_majority() const { return record().voters.are_mostly_among(record().ids); }
@@ -30,24 +32,45 @@ struct Trace {
 
 using Traces = std::map<JobId, Trace>;
 
-// The flag may stay on a command, so it also names the runs that have gone on from its own.
+// A run that was chosen at one save may turn up again with a later one.
+std::string full_name(const DiskRecord& record) {
+  return fmt::format("{}-{}", name_of_run(record.run), index(record.job_save));
+}
+
+std::string chosen_as(const DiskRecord& record) {
+  const auto entry = record.entries.find(kChosenEntry);
+  return entry == record.entries.end() ? "" : entry->second.value;
+}
+
+// The flag may stay on a command, so it also names the runs that have followed its choice. Other
+// descendants of its run may have forked within that.
 bool is_named(const DiskRecord& record, const std::set<std::string>& names) {
-  return names.contains(name_of_run(record.run)) ||
-         std::ranges::any_of(record.link.followed, [&](const auto& earlier) {
-           return earlier.second.is_ancestor && names.contains(name_of_run(earlier.first));
-         });
+  return names.contains(name_of_run(record.run)) || names.contains(full_name(record)) ||
+         names.contains(chosen_as(record));
 }
 
 void choose_tips(Trace& trace, const std::set<std::string>& names) {
   std::vector<Tip>& tips = trace.chain.tips;
-  const auto keep_only = [&](const auto& is_kept) {
-    const bool is_any = std::ranges::any_of(tips, is_kept, &Tip::record);
-    if (is_any) std::erase_if(tips, [&](const Tip& tip) { return !is_kept(tip.record); });
-    return is_any;
-  };
-  trace.is_named =
-      keep_only([&](const DiskRecord& tip) { return names.contains(name_of_run(tip.run)); }) ||
-      keep_only([&](const DiskRecord& tip) { return is_named(tip, names); });
+  const auto is_chosen = [&](const Tip& tip) { return is_named(tip.record, names); };
+  std::map<std::uint64_t, DiskRecord>& given_up = trace.given_up;
+  for (Tip& tip : tips) {
+    for (DiskRecord& other : std::exchange(tip.record.given_up, {})) {
+      other.ids = tip.record.ids;
+      given_up[other.run] = other;
+    }
+  }
+  if (std::ranges::none_of(tips, is_chosen)) {
+    for (const auto& [run, other] : given_up) {
+      if (is_named(other, names)) tips.push_back({other});
+    }
+  }
+  trace.is_named = std::ranges::any_of(tips, is_chosen);
+  if (trace.is_named) {
+    for (const Tip& tip : tips) given_up[tip.record.run] = tip.record;
+    std::erase_if(tips, std::not_fn(is_chosen));
+  }
+  for (const Tip& tip : tips) given_up.erase(tip.record.run);
+  while (given_up.size() > kMostGivenUp) given_up.erase(given_up.begin());
   std::ranges::sort(tips, std::greater(), [](const Tip& tip) {
     return std::tuple(!tip.record.finished, tip.record.job_save, tip.record.run);
   });
@@ -61,7 +84,7 @@ Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
     if (disk.record) traces[disk.record->job].is_on_a_disk = true;
     if (disk.archived.record) traces.try_emplace(disk.archived.record->job);
     for (const SaveFile& file : disk.files) with_files.insert(file.job);
-    names.insert(disk.resume_from);
+    if (!disk.resume_from.empty()) names.insert(disk.resume_from);
   }
   for (auto& [job, trace] : traces) {
     const Fingerprint& command = volunteers.front().fingerprint;
@@ -218,7 +241,7 @@ auto claim_of(const Trace& trace) {
 }
 
 // With what helps a user to tell it from another.
-std::string describe(const Tip& tip, const Fingerprint& command) {
+std::string describe(const Tip& tip, const std::string& name, const Fingerprint& command) {
   const DiskRecord& record = tip.record;
   std::vector<std::string> places = tip.hosts;
   if (places.size() > kMostNamed) {
@@ -234,13 +257,17 @@ std::string describe(const Tip& tip, const Fingerprint& command) {
                       : difference(record.fingerprint, command) && !record.finished
                           ? ", with another program or other settings than this command"
                           : "";
-  return fmt::format("{} {} on {}{}", name_of_run(record.run), state, fmt::join(places, ", "),
-                     doubt);
+  return fmt::format("{} {} on {}{}", name, state, fmt::join(places, ", "), doubt);
 }
 
 std::string describe(const std::vector<Tip>& tips, const Fingerprint& command) {
   std::vector<std::string> texts;
-  for (const Tip& tip : tips) texts.push_back("Run " + describe(tip, command));
+  for (const Tip& tip : tips) {
+    const std::string name = name_of_run(tip.record.run);
+    const bool is_taken = std::ranges::any_of(
+        tips, [&](const Tip& other) { return chosen_as(other.record) == name; });
+    texts.push_back("Run " + describe(tip, is_taken ? full_name(tip.record) : name, command));
+  }
   return fmt::format("{}", fmt::join(texts, ". "));
 }
 
@@ -259,6 +286,7 @@ void choose_job(Past& past, const Traces& traces, const Fingerprint& command) {
   }
   past.last = best.record();
   past.runs = best.chain.runs;
+  for (const auto& [run, record] : best.given_up) past.given_up.push_back(record);
   if (best.chain.tips.size() > 1) {
     past.fork = fmt::format(
         "the job has {} histories, as after a restore, and they may differ. {}. Nothing was "

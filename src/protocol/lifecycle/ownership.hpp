@@ -10,6 +10,9 @@
 
 namespace polder {
 
+// The entry with the name by which --resume-from last chose this history.
+inline constexpr const char* kChosenEntry = "history.chosen";
+
 // What the volunteers' disks and the archive together say of the jobs that ran before.
 struct Past {
   std::optional<DiskRecord> last;  // the tip to go on from, if there is one
@@ -19,6 +22,7 @@ struct Past {
   std::string other_save;          // beside that one, if any
   std::vector<JobId> retired;      // these two as in DiskRecord
   Retirements retired_at;
+  std::vector<DiskRecord> given_up;
   std::uint64_t latest_run = 0;
   bool starts_over = false;
   std::string conflict;          // why no job may run here, if so

@@ -117,6 +117,26 @@ DiskRecord with_reported_save(const Settings& settings, DiskRecord last) {
   return last;
 }
 
+// A folder keeps each job save until a newer one counts. So where the record is lost, the oldest of
+// its lines was reported, even if that is no longer whole.
+Superstep save_of_lost_records(const Past& past, const std::vector<Volunteer>& disks) {
+  Superstep newest{};
+  const auto look_at = [&](const auto& folder) {
+    auto lines = folder.files | std::views::filter([&](const SaveFile& file) {
+                   return file.job == past.last->job && is_line(file.save);
+                 });
+    if (folder.record || lines.empty()) return;
+    const SaveFile& oldest = *std::ranges::min_element(
+        lines, {}, [](const SaveFile& file) { return job_superstep(file.save); });
+    newest = std::max(newest, job_superstep(oldest.save));
+  };
+  for (const Volunteer& disk : disks) {
+    look_at(disk);
+    look_at(disk.archived);
+  }
+  return newest;
+}
+
 // A flag that has stayed on the command must not cost the halt's saves.
 bool has_nothing_to_accept(const DiskRecord& last, const std::vector<Volunteer>& disks) {
   auto own = disks | std::views::filter([&](const Volunteer& disk) {
@@ -162,6 +182,11 @@ void start_from(Origins origins, const Past& past, const std::vector<Volunteer>&
   plan.job = last.job;
   plan.voters = last.voters;
   plan.entries = last.entries;
+  plan.given_up = past.given_up;
+  for (const Volunteer& disk : disks) {
+    if (!disk.resume_from.empty())
+      plan.entries[kChosenEntry] = {past.latest_run + 1, disk.resume_from};
+  }
   plan.superstep = origins.superstep();
   plan.resumes_a_halt = !std::ranges::all_of(origins.saves, is_line);
   plan.job_save = std::min(last.job_save, plan.superstep);
@@ -196,8 +221,13 @@ bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
 
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
-  const DiskRecord last = with_reported_save(settings, *past.last);
+  DiskRecord last = with_reported_save(settings, *past.last);
   Origins origins = newest_whole(settings, last, disks, Usable::kAllSaves);
+  const bool is_chosen =
+      std::ranges::any_of(disks, [](const Volunteer& disk) { return !disk.resume_from.empty(); });
+  const Superstep unrecorded = !is_chosen ? save_of_lost_records(past, disks) : Superstep{};
+  if (origins.superstep() > Superstep{} && unrecorded > origins.superstep())
+    last.job_save = std::max(last.job_save, unrecorded);
   const bool differs = difference(last.fingerprint, plan.fingerprint).has_value();
   const bool has_no_save = std::max(origins.superstep(), last.job_save) == Superstep{};
   const bool is_accepted = settings.accept_changed_inputs &&

@@ -107,12 +107,14 @@ struct DiskRecord {
   std::vector<std::string> elders;      // as in the plan
   std::uint64_t seat_memory_bytes = 0;  // as in JobDecisions
   Retirements retired_at;               // of `retired`. Earlier releases kept none
+  // The tips of other histories, until this one has the job save that deletes their files.
+  std::vector<DiskRecord> given_up;
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, link, saved_with, observes, needs_causes,
                 last_line, printed_bytes, was_stopped, has_failed, elders, seat_memory_bytes,
-                entries, retired_at)
+                entries, retired_at, given_up)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -266,13 +268,14 @@ struct Plan {
   // after a halt find each other without the --join hosts.
   std::vector<std::string> elders;
   Retirements retired_at;
+  std::vector<DiskRecord> given_up;
   Fallback fallback;
   std::optional<Superstep> archived_save;  // the archive's newest, if it lacks `job_save`
-  POLDER_FIELDS(retired_at, fallback, archived_save, elders, job, run, fingerprint, views, origins,
-                origin_holders, printed, superstep, job_save, origin_run, former_seat_count,
-                machines, first_seat_count, voters, retired, link, saved_with, starts_over,
-                is_archived, resumes_a_halt, observers, last_line, needs_causes, causes, may_differ,
-                prints_again, heirs, archived_voters, entries)
+  POLDER_FIELDS(retired_at, given_up, fallback, archived_save, elders, job, run, fingerprint, views,
+                origins, origin_holders, printed, superstep, job_save, origin_run,
+                former_seat_count, machines, first_seat_count, voters, retired, link, saved_with,
+                starts_over, is_archived, resumes_a_halt, observers, last_line, needs_causes,
+                causes, may_differ, prints_again, heirs, archived_voters, entries)
 };
 
 // The same for one pod that the plan in the store does not cover.

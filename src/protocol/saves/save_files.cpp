@@ -29,7 +29,8 @@ SaveFiles::SaveFiles(Context& context, bool is_seated, const std::vector<SaveFil
     if (is_of_this_history(file)) {
       files_[item_of(context, file)] = {file, true};
     } else if (is_seated && file.job == context.plan->job && !is_line(file.save) &&
-               file.run >= context.plan->origin_run) {
+               file.run >= context.plan->origin_run &&
+               (context.plan->given_up.empty() || context.plan->link.descends_from(file.run))) {
       context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
     } else {
       foreign_files_.push_back(file);

@@ -21,7 +21,7 @@ struct Trace {
   bool has_files = false;
   bool is_alike = false;           // the command could resume it, at most with a change accepted
   bool is_done = false;            // this very command has finished it
-  std::optional<JobId> successor;  // a job like it that has retired it, in vain
+  std::optional<JobId> successor;  // a job of this command that has retired it, in vain
   std::map<std::uint64_t, DiskRecord> given_up;  // by run
 
   const DiskRecord& record() const { return chain.tips.front().record; }
@@ -153,7 +153,9 @@ void drop_retired(Past& past, Traces& traces, const std::vector<Volunteer>& volu
       const auto found = traces.find(earlier);
       if (found == traces.end()) continue;
       if (is_replaced(found->second, trace, volunteers)) replaced.insert(earlier);
-      if (trace.is_alike && !record.fingerprint.empty()) found->second.successor = job;
+      if (!record.fingerprint.empty() &&
+          !difference(record.fingerprint, volunteers.front().fingerprint))
+        found->second.successor = job;
     }
   }
   for (const auto& [job, trace] : traces) {

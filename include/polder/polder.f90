@@ -6,11 +6,11 @@ module polder
   implicit none
   private :: c_bool, c_char, c_double, c_float, c_int, c_int32_t, c_int64_t
 
-  integer, parameter :: POLDER_PUT = 0, POLDER_ADD = 1, POLDER_MIN = 2, POLDER_MAX = 3
-  integer, parameter :: POLDER_OPEN = 0, POLDER_OPEN_IN_POD = 1, POLDER_CLOSED = 2
-  integer, parameter :: POLDER_OPEN_ON_DEMAND = 3
-  integer, parameter :: POLDER_TO_READ = 0, POLDER_TO_WRITE = 1, POLDER_TO_OVERWRITE = 2
-  integer, parameter :: POLDER_TO_UPDATE = 3
+  integer(c_int), parameter :: POLDER_PUT = 0, POLDER_ADD = 1, POLDER_MIN = 2, POLDER_MAX = 3
+  integer(c_int), parameter :: POLDER_OPEN = 0, POLDER_OPEN_IN_POD = 1, POLDER_CLOSED = 2
+  integer(c_int), parameter :: POLDER_OPEN_ON_DEMAND = 3
+  integer(c_int), parameter :: POLDER_TO_READ = 0, POLDER_TO_WRITE = 1, POLDER_TO_OVERWRITE = 2
+  integer(c_int), parameter :: POLDER_TO_UPDATE = 3
 
   type, bind(c) :: polder_array
     integer(c_int), private :: id, element, dimensions
@@ -53,16 +53,14 @@ module polder
       integer(c_int) :: polder_pod_level
     end function
 
-    ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
-    function polder_declare_array(name, mold, upper, lower, halo, access, per_pod) &
-      bind(c, name='polder_f_declare_array')
+    function polder_f_declare_array(name, mold, upper, lower, halo, access, per_pod) bind(c)
       import
       character(*, c_char), intent(in) :: name
       type(*), intent(in) :: mold(..), upper(..)
       type(*), intent(in), optional :: lower(..)
       integer(c_int), intent(in), optional :: halo, access
       type(*), intent(in), optional :: per_pod(..)
-      type(polder_array) :: polder_declare_array
+      type(polder_array) :: polder_f_declare_array
     end function
 
     function polder_declare_state(name, initial) bind(c, name='polder_f_declare_state')
@@ -77,18 +75,17 @@ module polder
       character(*, c_char), intent(in) :: path
     end subroutine
 
-    ! The bounds of this worker's own cells.
-    subroutine polder_tile(array, lower, upper) bind(c, name='polder_f_tile')
+    subroutine polder_f_tile(array, lower, upper) bind(c)
       import
       type(polder_array), intent(in) :: array
       type(*), intent(inout) :: lower(..), upper(..)
     end subroutine
 
-    function polder_owner(array, at) bind(c, name='polder_f_owner')
+    function polder_f_owner(array, at) bind(c)
       import
       type(polder_array), intent(in) :: array
       type(*), intent(in) :: at(..)
-      integer(c_int) :: polder_owner
+      integer(c_int) :: polder_f_owner
     end function
 
     ! For `do while (polder_next(step))`. With no count it runs until polder_end_loop, and with no
@@ -127,8 +124,7 @@ module polder
       type(polder_step) :: polder_job
     end function
 
-    ! One cell, or the box that starts there and has the shape of `values`.
-    subroutine polder_read(step, array, at, values) bind(c, name='polder_f_read')
+    subroutine polder_f_read(step, array, at, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_array), intent(in) :: array
@@ -136,7 +132,7 @@ module polder
       type(*), intent(inout) :: values(..)
     end subroutine
 
-    subroutine polder_write(step, array, operation, at, values) bind(c, name='polder_f_write')
+    subroutine polder_f_write(step, array, operation, at, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_array), intent(in) :: array
@@ -144,8 +140,7 @@ module polder
       type(*), intent(in) :: at(..), values(..)
     end subroutine
 
-    ! points(:, i) is the place of values(i).
-    subroutine polder_gather(step, array, points, values) bind(c, name='polder_f_gather')
+    subroutine polder_f_gather(step, array, points, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_array), intent(in) :: array
@@ -153,8 +148,7 @@ module polder
       type(*), intent(inout) :: values(..)
     end subroutine
 
-    subroutine polder_scatter(step, array, operation, points, values) &
-      bind(c, name='polder_f_scatter')
+    subroutine polder_f_scatter(step, array, operation, points, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_array), intent(in) :: array
@@ -162,21 +156,21 @@ module polder
       type(*), intent(in) :: points(..), values(..)
     end subroutine
 
-    subroutine polder_get(step, state, value) bind(c, name='polder_f_get')
+    subroutine polder_f_get(step, state, value) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_state), intent(in) :: state
       type(*), intent(inout) :: value(..)
     end subroutine
 
-    subroutine polder_set(step, state, value) bind(c, name='polder_f_set')
+    subroutine polder_f_set(step, state, value) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_state), intent(in) :: state
       type(*), intent(in) :: value(..)
     end subroutine
 
-    subroutine polder_reduce(step, state, operation, values) bind(c, name='polder_f_reduce')
+    subroutine polder_f_reduce(step, state, operation, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_state), intent(in) :: state
@@ -184,7 +178,7 @@ module polder
       type(*), intent(in) :: values(..)
     end subroutine
 
-    subroutine polder_broadcast(step, state, value, root) bind(c, name='polder_f_broadcast')
+    subroutine polder_f_broadcast(step, state, value, root) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(polder_state), intent(in) :: state
@@ -192,16 +186,15 @@ module polder
       integer(c_int), value :: root
     end subroutine
 
-    subroutine polder_keep(variable) bind(c, name='polder_f_keep')
+    subroutine polder_f_keep(variable) bind(c)
       type(*), target :: variable(..)
     end subroutine
 
-    subroutine polder_release(variable) bind(c, name='polder_f_release')
+    subroutine polder_f_release(variable) bind(c)
       type(*), target :: variable(..)
     end subroutine
 
-    ! The program has just set `values` from a clock or the like. A replay gets the first ones back.
-    subroutine polder_observe(step, values) bind(c, name='polder_f_observe')
+    subroutine polder_f_observe(step, values) bind(c)
       import
       type(polder_step), intent(in) :: step
       type(*), intent(inout) :: values(..)
@@ -248,4 +241,113 @@ module polder
       real(c_double), pointer, intent(out) :: cells(..)
     end subroutine
   end interface
+
+  ! Given a component such as particles%mass, gfortran 12 moves the caller's own array if the
+  ! procedure is bind(c). So each that takes an array has a plain one in front of it.
+contains
+  ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
+  function polder_declare_array(name, mold, upper, lower, halo, access, per_pod)
+    character(*, c_char), intent(in) :: name
+    type(*), intent(in) :: mold(..), upper(..)
+    type(*), intent(in), optional :: lower(..)
+    integer(c_int), intent(in), optional :: halo, access
+    type(*), intent(in), optional :: per_pod(..)
+    type(polder_array) :: polder_declare_array
+    polder_declare_array = polder_f_declare_array(name, mold, upper, lower, halo, access, per_pod)
+  end function
+
+  ! The bounds of this worker's own cells.
+  subroutine polder_tile(array, lower, upper)
+    type(polder_array), intent(in) :: array
+    type(*), intent(inout) :: lower(..), upper(..)
+    call polder_f_tile(array, lower, upper)
+  end subroutine
+
+  function polder_owner(array, at)
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    integer(c_int) :: polder_owner
+    polder_owner = polder_f_owner(array, at)
+  end function
+
+  ! One cell, or the box that starts there and has the shape of `values`.
+  subroutine polder_read(step, array, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    type(*), intent(inout) :: values(..)
+    call polder_f_read(step, array, at, values)
+  end subroutine
+
+  subroutine polder_write(step, array, operation, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: at(..), values(..)
+    call polder_f_write(step, array, operation, at, values)
+  end subroutine
+
+  ! points(:, i) is the place of values(i).
+  subroutine polder_gather(step, array, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: points(..)
+    type(*), intent(inout) :: values(..)
+    call polder_f_gather(step, array, points, values)
+  end subroutine
+
+  subroutine polder_scatter(step, array, operation, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: points(..), values(..)
+    call polder_f_scatter(step, array, operation, points, values)
+  end subroutine
+
+  subroutine polder_get(step, state, value)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    type(*), intent(inout) :: value(..)
+    call polder_f_get(step, state, value)
+  end subroutine
+
+  subroutine polder_set(step, state, value)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    type(*), intent(in) :: value(..)
+    call polder_f_set(step, state, value)
+  end subroutine
+
+  subroutine polder_reduce(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(..)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_broadcast(step, state, value, root)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    type(*), intent(in) :: value(..)
+    integer(c_int), value :: root
+    call polder_f_broadcast(step, state, value, root)
+  end subroutine
+
+  subroutine polder_keep(variable)
+    type(*), target :: variable(..)
+    call polder_f_keep(variable)
+  end subroutine
+
+  subroutine polder_release(variable)
+    type(*), target :: variable(..)
+    call polder_f_release(variable)
+  end subroutine
+
+  ! The program has just set `values` from a clock or the like. A replay gets the first ones back.
+  subroutine polder_observe(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(..)
+    call polder_f_observe(step, values)
+  end subroutine
 end module

@@ -43,6 +43,22 @@ def test_a_misuse(tour, what, message):
     assert message in result.stderr
 
 
+@pytest.fixture(scope="module")
+def arguments(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("arguments"), "tests/languages/arguments.f90")
+
+
+@pytest.mark.parametrize("what, total", [("component", 3), ("empty", 0), ("sized", 6)])
+def test_an_argument_is_summed_and_left_alone(arguments, what, total):
+    assert run(arguments, what).stdout.split() == [str(total), "1000"] * 2
+
+
+@pytest.mark.parametrize("what", ["unsized", "backward"])
+def test_an_array_that_may_be_of_unknown_size_is_refused(arguments, what):
+    result = run(arguments, what)
+    assert result.status == 1 and "size is unknown" in result.stderr
+
+
 def test_the_example(start_job, tmp_path):
     plate = np.zeros((130, 130))
     for _ in range(500):

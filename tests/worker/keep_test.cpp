@@ -96,6 +96,19 @@ TEST(Keep, EndsWithItsGuardOrItsSuperstep) {
   });
 }
 
+TEST(Keep, OutlastsAnyShorterKeepOfTheSameAddress) {
+  run_and_replay("1", [](Job& job) {
+    std::array<Index, 2> counts{};
+    job.keep(counts);
+    job.keep(counts.front());
+    { const Keeping keeping(job, counts); }
+    for (auto& step : job.once()) step.keep(counts);
+    for (auto& step : job.supersteps(5)) counts.back() += step.number();
+    idle(job);
+    EXPECT_EQ(counts.back(), 10);
+  });
+}
+
 [[gnu::noinline]] void keep_a_local(const Job& job) {
   std::array<Index, 1000> locals{};
   job.keep(locals.front());

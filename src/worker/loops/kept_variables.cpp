@@ -1,5 +1,6 @@
 #include "worker/loops/kept_variables.hpp"
 
+#include <algorithm>
 #include <functional>
 
 namespace polder::worker {
@@ -18,17 +19,34 @@ struct ValueHeader {
 
 }  // namespace
 
+// A struct has the address of its first member, and covers it.
 void KeptVariables::add(core::Variable variable) {
-  remove(variable.address);
-  kept_.push_back({std::move(variable), loops_.frames().size(), __builtin_frame_address(0)});
+  Kept added{std::move(variable), {}, __builtin_frame_address(0)};
+  if (const auto known = find(added.variable.address); known != kept_.end()) {
+    if (known->variable.unit_bytes > added.variable.unit_bytes) added.variable = known->variable;
+    added.calls = std::move(known->calls);
+    kept_.erase(known);
+  }
+  ++added.calls[loops_.frames().size()];
+  kept_.push_back(std::move(added));
+}
+
+std::vector<KeptVariables::Kept>::iterator KeptVariables::find(const void* address) {
+  return std::ranges::find(kept_, address, [](const Kept& one) { return one.variable.address; });
 }
 
 void KeptVariables::remove(const void* address) {
-  std::erase_if(kept_, [&](const Kept& one) { return one.variable.address == address; });
+  const auto known = find(address);
+  if (known == kept_.end()) return;
+  const auto innermost = std::prev(known->calls.end());
+  if (--innermost->second == 0) known->calls.erase(innermost);
+  if (known->calls.empty()) kept_.erase(known);
 }
 
 void KeptVariables::end_superstep() {
-  std::erase_if(kept_, [&](const Kept& one) { return one.depth >= loops_.frames().size(); });
+  for (Kept& one : kept_)
+    one.calls.erase(one.calls.lower_bound(loops_.frames().size()), one.calls.end());
+  std::erase_if(kept_, [](const Kept& one) { return one.calls.empty(); });
 }
 
 void KeptVariables::refuse_dead_ones() const {

@@ -3,6 +3,8 @@
 // end of a loop. So the code that runs again sees the values that it saw at first.
 #pragma once
 
+#include <map>
+
 #include "worker/loops/loop_stack.hpp"
 
 namespace polder::worker {
@@ -15,8 +17,8 @@ class KeptVariables {
   explicit KeptVariables(LoopStack& loops) : loops_(loops) {}
 
   void add(core::Variable variable);
-  void remove(const void* address);
-  void end_superstep();  // removes those that the innermost superstep has added
+  void remove(const void* address);  // undoes one add()
+  void end_superstep();              // removes those that the innermost superstep has added
 
   // Finds most of those whose function has returned. An inlined function leaves no such trace.
   void refuse_dead_ones() const;
@@ -27,10 +29,11 @@ class KeptVariables {
  private:
   struct Kept {
     core::Variable variable;
-    std::size_t depth = 0;        // of the loops around its keep()
-    const void* stack = nullptr;  // the top of the stack during that call
+    std::map<std::size_t, std::size_t> calls;  // of keep() that still hold, by the depth of loops
+    const void* stack = nullptr;               // the top of the stack during that call
   };
 
+  std::vector<Kept>::iterator find(const void* address);
   std::uint64_t source_of(Moment moment) const;
 
   LoopStack& loops_;

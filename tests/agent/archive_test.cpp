@@ -8,6 +8,7 @@
 #include <list>
 
 #include "agent/disk/archive_claim.hpp"
+#include "agent/disk/stored_form.hpp"
 
 namespace polder {
 namespace {
@@ -76,6 +77,22 @@ TEST_F(ArchiveTest, ASaveIsNotKeptAgainForOtherSeats) {
   EXPECT_EQ(resume_from(4), "");
   keep(0, 4, 1);
   EXPECT_EQ(file_count(), 2);
+}
+
+TEST_F(ArchiveTest, ARecordOfAnOldFormatCanBeReadWhileTheRootReplacesIt) {
+  archive_.reset();
+  const fs::path old = fs::path(FIXTURES) / "format-1-b48aecc/archive/record";
+  const fs::path path = directory_ / "shared";
+  for (int round = 0; round < 300; ++round) {
+    fs::copy_file(old, path, fs::copy_options::overwrite_existing);
+    fs::copy_file(directory_ / kRecordFile, directory_ / "draft");
+    const std::jthread root([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds(round));
+      fs::rename(directory_ / "draft", path);
+    });
+    while (read_record_file(path).job != kJob) continue;
+    ASSERT_EQ(read_record_file(path), record_);
+  }
 }
 
 TEST_F(ArchiveTest, OneOfManyClaimsWins) {

@@ -80,8 +80,17 @@ SaveFile decode_label(const std::string& bytes, const fs::path& path) {
   return from_cbor<SaveFile>(bytes, path);
 }
 
+// An old record is opened several times, and in an archive the root may replace it meanwhile.
 DiskRecord read_record_file(const fs::path& path) {
-  if (read_frame_version(path) < kFormatVersion) return migration::read_record(path);
+  const auto is_old = [&] { return read_frame_version(path) < kFormatVersion; };
+  if (is_old()) {
+    try {
+      DiskRecord record = migration::read_record(path);
+      if (is_old()) return record;
+    } catch (const Malformed&) {
+      if (is_old()) throw;
+    }
+  }
   return decode_record(read_frame_file(path).header, path);
 }
 

@@ -476,11 +476,16 @@ TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
     Stencil<2> grid(job, "grid", {200, 100}, 1, {.cell_time = std::chrono::microseconds(10)});
     const auto counts = grid.field<Index>();
     const auto total = job.state<Index>("total");
-    grid.advance(30, [&, rank = job.rank()](const Slice<2>& slice) {
+    Rules<2> rules;
+    rules.kernel = [&, rank = job.rank()](const Slice<2>& slice) {
       if (rank == 1) has_run_on.wait(false);
       if (slice.step() == 10 && !has_run_on.exchange(true)) has_run_on.notify_all();
       slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
-    });
+    };
+    rules.settle_before = [](const Step& step, Index end) {
+      EXPECT_LE(end, 10 * (step.number() + 1));
+    };
+    grid.advance(30, rules);
     for (const Step& step : job.once()) {
       const Slice<2> own = grid.own(step);
       Index sum = 0;

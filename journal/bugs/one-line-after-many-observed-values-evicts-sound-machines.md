@@ -17,4 +17,4 @@
 
 **Test.** `ManyValues` in `tests/protocol/observed_parts_test.cpp`. Half of the simulator's schedules now have parts of 1 KiB.
 
-**What is left.** A message is cut between two positions. So all that one pod observes between two of its rounds still travels in one frame.
+**What is left.** A message is cut between two positions. So all that one pod observes between two of its rounds still travels in one frame. Its repeats wait for as long as it would take on a slow link.

@@ -116,6 +116,19 @@ TEST_F(ManyValues, ReachTheDisksBeforeALineAndNeverInPart) {
     EXPECT_TRUE(nodes_[number].written.back().pods.at(Pod{0}) == many_causes());
 }
 
+TEST_F(ManyValues, OfOnePositionAreNotSentAgainWhileTheyMayBeOnTheirWay) {
+  Context& context = nodes_[0].context;
+  PodCauses causes{0, after(1).ordinal()};
+  for (std::uint64_t value = 0; value < 5 * kValues; ++value) causes.add({}, after(0), kValue);
+  root_.emplace(context);
+  ASSERT_FALSE(root_->allows_lines(Round{1}));
+  for (int turn = 0; turn < 20; ++turn) take_turn();
+  context.effects.clear();
+  root_->take(cause::OfPod{Pod{0}, {after(1), causes}});
+  for (int turn = 0; turn < 8; ++turn, context.now += kPatience) root_->think();
+  EXPECT_EQ(context.effects.size(), 2);  // one for each other holder
+}
+
 TEST_F(ManyValues, ComeBackFromOneDiskInAResume) {
   nodes_[3].disk.causes = {{.round = Round{kValues}, .pods = {{Pod{0}, many_causes()}}}};
   nodes_[3].holder.emplace(nodes_[3].context, nodes_[3].disk);

@@ -20,8 +20,10 @@ void CauseCollector::take(const cause::PollPods& poll) {
     send_cause(context_, context_.roster->leader(child), {std::move(branch)});
   }
   if (!poll.wants.contains(pod_)) return;
-  if (poll.wants.at(pod_) == answered_at_length_)
-    return send_cause(context_, context_.self, {cause::WasSent{pod_, poll.wants.at(pod_)}});
+  if (poll.wants.at(pod_) == answered_at_length_) {
+    send_cause(context_, context_.self, {cause::WasSent{pod_, poll.wants.at(pod_)}});
+    return;
+  }
 
   want_ = poll.wants.at(pod_);
   const std::uint64_t from = want_.from;

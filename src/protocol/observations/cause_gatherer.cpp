@@ -199,7 +199,9 @@ void CauseGatherer::ship(const Member& to, Holder& holder, const CauseExtent& ex
   holder.asking.hold_until(context_.now + kHeartbeat);
   CauseLogPart part = next_part(log_.value(), holder.arrived, holder.shipped.value(),
                                 context_.settings.observed_part_bytes);
-  send_cause(context_, to, {cause::Shipment{holder.serial, !holder.synced, std::move(part)}});
+  holder.receipt.put_off(
+      context_.now,
+      send_cause(context_, to, {cause::Shipment{holder.serial, !holder.synced, std::move(part)}}));
 }
 
 void CauseGatherer::take(const Contact& from, cause::Receipt receipt) {

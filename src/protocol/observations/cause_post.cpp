@@ -3,6 +3,8 @@
 namespace polder {
 namespace {
 
+constexpr Duration kTimeForAByte = 50ns;  // on a slow link
+
 std::size_t bytes_of(const CauseLog& log) {
   std::size_t bytes = 0;
   for (const auto& [pod, causes] : log.pods) bytes += causes.bytes();
@@ -11,7 +13,7 @@ std::size_t bytes_of(const CauseLog& log) {
 
 }  // namespace
 
-void send_cause(Context& context, const Contact& to, CauseMessage message) {
+Duration send_cause(Context& context, const Contact& to, CauseMessage message) {
   const std::size_t bytes = std::visit(
       Overloaded{[](const cause::OfSeats& of) { return of.fresh.causes.bytes(); },
                  [](const cause::OfPod& of) { return of.fresh.causes.bytes(); },
@@ -22,6 +24,8 @@ void send_cause(Context& context, const Contact& to, CauseMessage message) {
       message.body);
   const bool follows_one = std::holds_alternative<cause::WasSent>(message.body);
   context.post.send(to, std::move(message), follows_one ? Lane::kBulk : lane_for(bytes));
+  return std::clamp<Duration>(kTimeForAByte * static_cast<std::int64_t>(bytes) - kPatience, {},
+                              context.settings.cut_off / 4);
 }
 
 void send_part(Context& context, const Contact& to, const PodCauses& causes, std::uint64_t from) {

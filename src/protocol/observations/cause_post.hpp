@@ -5,8 +5,9 @@
 
 namespace polder {
 
-// Values may be large, so all that carries them goes in the lane that its size calls for.
-void send_cause(Context& context, const Contact& to, CauseMessage message);
+// Values may be large, so all that carries them goes in the lane that its size calls for. One
+// position's values are never parted, so this returns how long a repeat must wait for their size.
+Duration send_cause(Context& context, const Contact& to, CauseMessage message);
 void send_part(Context& context, const Contact& to, const PodCauses& causes, std::uint64_t from);
 
 // Whether workers may still start from before some value that the last run has left.
@@ -25,6 +26,9 @@ class Reminder {
   }
   Duration waited(Time now) const { return now - asked_.value_or(now); }
   bool is_waiting() const { return asked_.has_value(); }
+  void put_off(Time now, Duration delay) {
+    if (delay > Duration()) repeating_.hold_until(now + std::max(delay, waited(now)));
+  }
   void note_answer() { *this = {}; }
 
  private:

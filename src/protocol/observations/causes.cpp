@@ -141,6 +141,7 @@ void Causes::add_to(PodCauses& causes, const Position& position) const {
 // these values back.
 void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
   if (poll.view != context_.roster->view(pod_).number) return;
+  if (poll.from == answered_from_ && context_.now < answer_travels_until_) return;
   cause::Fresh fresh{slowest().value_or(context_.directory.origin(pod_).position)};
   PodCauses& causes = fresh.causes;
   causes = {poll.from, std::max(poll.from, fresh.reached.ordinal())};
@@ -157,7 +158,9 @@ void Causes::answer(const Contact& leader, const cause::PollSeats& poll) {
     const auto added = causes.observed.find(at->ordinal());
     used += kPositionBytes + (added == causes.observed.end() ? 0 : added->second.values.bytes());
   }
-  send_cause(context_, leader, {cause::OfSeats{poll.view, std::move(fresh)}});
+  answered_from_ = poll.from;
+  answer_travels_until_ =
+      context_.now + send_cause(context_, leader, {cause::OfSeats{poll.view, std::move(fresh)}});
 }
 
 void Causes::take(Rank rank, const from_worker::AwaitCauses& await) {

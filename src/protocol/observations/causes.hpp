@@ -53,6 +53,8 @@ class Causes {
   Reminder loading_;
   std::map<Rank, Position> waiting_;  // each with the position of its next round
   Throttle asking_;
+  std::uint64_t answered_from_ = 0;  // in the last poll
+  Time answer_travels_until_ = Time::min();
 };
 
 }  // namespace polder

@@ -6,7 +6,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "model/ids.hpp"
 
@@ -28,10 +27,11 @@ class ObservedValues {
   }
   template <class Archive>
   void load(Archive& archive) {
-    std::vector<std::pair<Rank, std::string>> values;
-    archive(values);
     *this = {};
-    for (const auto& [rank, value] : values) add(rank, value);
+    cereal::size_type count = 0;
+    archive(cereal::make_size_tag(count));
+    Rank rank{};
+    for (std::string value; count_ < count; add(rank, value)) archive(rank, value);
   }
 
  private:

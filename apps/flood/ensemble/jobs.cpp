@@ -76,7 +76,7 @@ int run_member(const Jobs& jobs, const Member& member, const HeldSignals& signal
   const fs::path folder = member.folder(jobs.out);
   const auto option = std::ranges::find(words, "--dir");
   const Provenance provenance(folder, option == words.end() ? folder : fs::path(option[1]),
-                              jobs.out / ".jobs-of-members" / member.name);
+                              jobs.out / "jobs_of_members" / member.name);
   int status = signals.run("polder", words);
   if (status == 0 && time_of_results(folder) && provenance.is_of_another_job()) {
     tell({fmt::format("{} may hold another job's results, so this member runs again",

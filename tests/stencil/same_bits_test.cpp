@@ -142,7 +142,8 @@ class Divided {
         totals_(stencil_.template record<std::uint64_t>()),
         ground_(stencil_.template constant<Word>(
             [&](const Box<N>& box, const FieldView<Word, N>& cells) {
-              const std::vector<Word> read = source_ ? job_.get_box(*source_, box) : ground_in(box);
+              const std::vector<Index> read =
+                  source_ ? job_.get_box(*source_, box) : ground_in(box);
               auto next = read.begin();
               each(box, [&](const Point3& point) { at(cells, point) = *next++; });
             },
@@ -197,8 +198,8 @@ class Divided {
   }
 
  private:
-  std::vector<Word> ground_in(const Box<N>& box) const {
-    std::vector<Word> ground;
+  std::vector<Index> ground_in(const Box<N>& box) const {
+    std::vector<Index> ground;
     each(box, [&](const Point3& point) { ground.push_back(blots_.ground(point)); });
     return ground;
   }
@@ -206,11 +207,11 @@ class Divided {
   void lay_ground() {
     const Box<N> grid = core::narrow<N>(blots_.grid);
     if (blots_.source_of_ground == Source::kField) {
-      source_ = other_.emplace(job_, "ground", grid.end, 1).template field<Word>("ground");
+      source_ = other_.emplace(job_, "ground", grid.end, 1).template field<Index>("ground");
     } else {
       const bool is_open = blots_.source_of_ground == Source::kArray;
-      source_ = job_.array<Word>("ground", Layout<N>::strips(grid, job_.ranks()),
-                                 {.access = is_open ? Access::kOpen : Access::kOpenOnDemand});
+      source_ = job_.array<Index>("ground", Layout<N>::strips(grid, job_.ranks()),
+                                  {.access = is_open ? Access::kOpen : Access::kOpenOnDemand});
     }
     for (const Step& step : job_.once()) {
       if (step.rank() == 0) step.put(*source_, grid, ground_in(grid));
@@ -332,7 +333,7 @@ class Divided {
   Record<std::uint64_t> totals_;
   Constant<Word> ground_;
   std::optional<Stencil<N>> other_;
-  std::optional<Array<Word, N>> source_;  // of the ground
+  std::optional<Array<Index, N>> source_;  // of the ground. No test may read words by index
   std::optional<CellNetwork<Word>> network_;
   State<std::uint64_t> watched_here_;
   State<std::uint64_t> watched_;

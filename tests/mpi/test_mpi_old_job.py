@@ -1,12 +1,14 @@
 """An MPI job that release 0.4.0 left goes on, with its open files and its notes.
 
-job-of-0.4.0.tar.xz has programs/veteran.c as that release built it. It was stopped, resumed, and
-killed ten rounds later. The save holds the program's memory, and so the code of Debian's C library.
-Never make it again: users have saves just like it.
+A save holds the code of the C library, so none is kept here. Name a build of that release in
+$POLDER_OLD_BUILD, and the test makes one.
 """
 
+import os
 import shutil
 from pathlib import Path
+
+import pytest
 
 from local_cluster import program, wait_until
 from mpi_programs import CALM, build, files_in, inside, needs_image, rounds_in, run_mpich
@@ -14,27 +16,40 @@ from mpi_programs import CALM, build, files_in, inside, needs_image, rounds_in, 
 pytestmark = needs_image
 
 
+@pytest.mark.skipif("POLDER_OLD_BUILD" not in os.environ, reason="needs a build of release 0.4.0")
 def test_it_ends_as_under_mpich(start_job, tmp_path):
-    shutil.unpack_archive(Path(__file__).parent / "job-of-0.4.0.tar.xz", tmp_path)
+    old, new = Path(os.environ["POLDER_OLD_BUILD"]).resolve(), program("polder").parents[1]
+    words = f"-I{old}/include/polder-mpi", f"-L{old}/lib", "-lpolder-mpi"
+    veteran = build(tmp_path, "gcc", "veteran.c", *words)
     home = tmp_path / "home"
-    libraries = program("polder").parents[1] / "lib"
+    home.mkdir()
+    (home / "input").write_text("".join(map(str, range(10000))))
+    (home / "log").touch()
 
-    def start(flags):
+    def start(release, flags=""):
         return start_job(
-            f"--shape 2 --local 1 {CALM} {flags}",
-            *("../veteran", 0),
-            prefix=inside(home),
+            f"--shape 2 --local 1 --save-every job=1000000 {CALM} {flags}",
+            *(veteran, 0),
+            prefix=inside(home, f'shift; exec "{release}/bin/polder" "$@"'),
             directory=tmp_path / "job",
-            env={"LD_LIBRARY_PATH": str(libraries)},
+            env={"LD_LIBRARY_PATH": str(release / "lib"), "STOP_FILE": str(tmp_path / "stop")},
         )
 
-    goal = (home / "log").stat().st_size + 20
-    job = start("--accept-changed-program")
-    wait_until(lambda: (home / "log").stat().st_size > goal or job.launcher.poll(), "more rounds")
-    job.launcher.terminate()
-    assert job.finish().status == 75, job.stderr
+    def go_on(release, flags=""):
+        goal = (home / "log").stat().st_size + 50
+        job = start(release, flags)
+        wait_until(lambda: (home / "log").stat().st_size > goal or job.launcher.poll(), "rounds")
+        return job
+
+    def stop(job):
+        job.launcher.terminate()
+        assert job.finish().status == 75, job.stderr
+
+    stop(go_on(old))
+    go_on(old).kill()
+    stop(go_on(new, "--accept-changed-program"))
     (tmp_path / "stop").touch()
-    result = start("").finish()
+    result = start(new).finish()
     assert result.status == 0, result.stderr
 
     shutil.rmtree(*home.glob(".polder-undo-taken-*"))

@@ -20,24 +20,15 @@ enum class Request : long {
   kFinalize,  // from now on, a rank that exits with an error lets the others finish
   kFail,      // (const char* message)
   kCommand,   // (const char* line): as system()
-  kCompare,   // (Comparison*): whether the value is greater, as an observed value
+  kOfPacer,   // only images of release 0.4.0 ask this, and any answer will do
+  kOffer,     // (Outbox*)
 };
 
-// In the program's memory, and shared with the host. See job/pacing.hpp.
+// In the program's memory. The host fills it in.
 struct Board {
   int rank = 0;
   int ranks = 1;
-  bool is_paced = false;
-  bool others_talk = false;    // some ranks may need the next boundary soon
-  bool has_new_lines = false;  // which need an order
-  unsigned standstills = 0;
-
-  bool needs_order = false;  // the program sets this, and the host sets the rest
-};
-
-struct Comparison {
-  const std::uint64_t* value = nullptr;
-  std::uint64_t limit = 0;
+  bool is_paced = false;  // only in images of release 0.4.0, which may be waiting for that to end
 };
 
 struct Parcel {
@@ -46,12 +37,19 @@ struct Parcel {
   std::size_t size = 0;
 };
 
+// What the rank has yet to send. The host takes it at a boundary that a sleep or a file passes, and
+// then sets the count to 0.
+struct Outbox {
+  const Parcel* parcels = nullptr;  // null while they change
+  std::size_t parcel_count = 0;
+};
+
 // Sends the parcels, and passes boundaries until something has arrived.
 struct Exchange {
   const Parcel* parcels = nullptr;
   std::size_t parcel_count = 0;
   const char* waiting_call = nullptr;  // for the report of a deadlock. Null: pass just one boundary
-  bool talks_on = false;               // no long work follows this call
+  bool unused = false;
 
   // The host sets these. What has arrived is in order of sender, and good until the next exchange.
   bool is_sent = false;

@@ -127,11 +127,6 @@ def test_a_resume_needs_the_same_program(start_job, tmp_path, gate):
     assert "rounds" in finish(start_job(options, ours, 0, 1, **how), gate)
 
 
-def test_ranks_that_talk_in_turn_come_to_work_together(start_job, tmp_path):
-    ours = build(tmp_path, "polder-mpicc", "uneven.c")
-    assert start_job(f"--shape 4 --local 1 {CALM}", ours).finish().status == 0
-
-
 def test_no_timing_shows_in_wildcards_or_in_the_order_of_lines(start_job, tmp_path):
     ours = build(tmp_path, "polder-mpicc", "uneven.c")
 

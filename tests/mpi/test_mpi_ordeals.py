@@ -205,7 +205,7 @@ def test_the_job_goes_on_beside_a_machine_that_froze_amid_its_changes(ordeal):
     assert ordeal.answer(job) == "abnew"
 
 
-def test_the_pacer_leaves_no_clock_in_freed_memory(ordeal):
+def test_no_clock_lingers_in_freed_memory(ordeal):
     ordeal.case, ordeal.options = "looks_at_freed_memory", ALONE.replace("shape 2", "shape 5")
     ordeal.replay()
     assert ordeal.answer() == "alike"
@@ -249,6 +249,13 @@ def test_standard_input_outlives_the_launcher(ordeal, script):
     ordeal.open("fault")
     wait_until(lambda: not job.processes(), "the job's end")
     assert (ordeal.home / "settings").read_text() == "........"
+
+
+def test_what_a_command_wrote_is_synced(ordeal):
+    ordeal.case, ordeal.wrapper = "edits_by_command", with_trap(ordeal.folder)
+    (ordeal.folder / "unsynced").touch()
+    ordeal.replay()
+    assert not (ordeal.folder / "unsynced").exists()
 
 
 def product_of(ordeal):

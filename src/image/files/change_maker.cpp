@@ -164,6 +164,11 @@ void ChangeMaker::end(Batch& batch, std::span<const Change> made, const Receipt&
   open_file_ = {};
   batch.note_changes_made();
   sync_all(made);
+  if (!made.empty() && made.front().kind == kCommand && books_.are_kept()) {
+    for (const auto& [identity, book] : books_.reachable()) {
+      if (book != books_.home()) ::syncfs(open_unseen(book->folder()).get());
+    }
+  }
   batch.end(receipt);
 }
 

@@ -149,14 +149,21 @@ int mind_command(const std::string& ticket, const std::string& folder, const std
 
   Family family(folder, line);
   const std::string result = fmt::format("{}{}", kBegun, family.await_shell());
+  // Or a power cut could leave the ticket, and take away what the command has written.
+  const std::array disks{open_unseen(folder), open_unseen(ticket)};
+  const auto sync_disks = [&] {
+    for (const Descriptor& disk : disks) ::syncfs(disk.get());
+  };
   const std::string mark = ticket + ".background";
   const Descriptor background =
       family.reap() ? open_unseen(mark, O_RDWR | O_CREAT | O_DSYNC) : Descriptor();
   if (::flock(background.get(), LOCK_EX) == 0) write_at(background, 0, line);
+  sync_disks();
   write_at(std::exchange(file, {}), 0, result);
   const bool is_heard = ::write(answer.get(), result.data(), result.size()) > 0;
   answer = {};
   family.await_all();
+  if (background) sync_disks();
   ::syscall(SYS_unlink, mark.c_str());
   return is_heard ? 0 : 1;
 }

@@ -38,23 +38,19 @@ std::string StandardStreams::read_input() {
   return rank_ == 0 ? log_.get(ObservedLog::Topic::kFileContent, whole_input) : "";
 }
 
-void StandardStreams::write_output(std::string_view text) {
-  output_ += text;
-  has_news_ = true;
-}
+void StandardStreams::write_output(std::string_view text) { output_ += text; }
 
 void StandardStreams::write_error(std::string_view text) {
   log_.get(ObservedLog::Topic::kErrorOutput, [&] { return write_to_error(text), true; });
 }
 
 bool StandardStreams::has_much_output() const {
-  return !withholds_lines_ && output_.size() > kMuchOutputBytes &&
-         output_.find('\n') != std::string::npos;
+  return output_.size() > kMuchOutputBytes && output_.find('\n') != std::string::npos;
 }
 
 std::optional<std::string> StandardStreams::take_lines() {
   const std::size_t end = output_.rfind('\n');
-  if (withholds_lines_ || end == std::string::npos) return std::nullopt;
+  if (end == std::string::npos) return std::nullopt;
   return std::exchange(output_, output_.substr(end + 1)).substr(0, end);
 }
 

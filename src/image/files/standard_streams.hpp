@@ -17,8 +17,6 @@ class StandardStreams {
   void write_output(std::string_view text);
   void write_error(std::string_view text);  // at once, unless this is a replay
 
-  bool take_news() { return std::exchange(has_news_, false); }  // of output
-  void withhold_lines(bool now) { withholds_lines_ = now; }
   bool has_much_output() const;
   // The whole lines so far, without the last newline. None if there are none.
   std::optional<std::string> take_lines();
@@ -32,8 +30,6 @@ class StandardStreams {
   ObservedLog& log_;
   int rank_;
   std::string output_;
-  bool has_news_ = false;
-  bool withholds_lines_ = false;
 };
 
 }  // namespace polder::image

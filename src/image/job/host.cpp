@@ -138,10 +138,7 @@ std::optional<long> Host::try_to_serve(const SystemCall& call) {
       if (rounds_.any(kHolds) || (log_.has_many_looks() && threads_.is_main_calling()))
         throw NeedsBoundary{};
       if (const std::optional<long> result = process_calls_.serve(call)) return result;
-      if (const std::optional<long> result = file_calls_.serve(call)) {
-        if (streams_.take_news()) pacing_.note_lines();
-        return result;
-      }
+      if (const std::optional<long> result = file_calls_.serve(call)) return result;
       if (seeks_name_cache(call)) return -EACCES;
       refuse(call);
   }
@@ -154,8 +151,8 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       std::fill_n(at(threads_.callers_stack() - kRedZoneBytes - kStackBytesOfLoader),
                   kStackBytesOfLoader, 0);
       log_.start();
-      pacing_.attach(argument);
-      pacing_.board() = {job_.rank(), job_.ranks()};
+      board_ = argument;
+      *at<gate::Board>(board_) = {job_.rank(), job_.ranks()};
       return 0;
     case kExchange:
       return exchange(*at<gate::Exchange>(argument));
@@ -172,10 +169,11 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       mapped_.catch_up();
       return status;
     }
-    case kCompare:
-      return log_.get(ObservedLog::Topic::kPace, [pair = at<gate::Comparison>(argument)] {
-        return *pair->value > pair->limit;
-      });
+    case kOfPacer:
+      return 0;
+    case kOffer:
+      outbox_ = argument;
+      return 0;
   }
   throw UsageError("the program's libpolder-mpi is of another release than polder-image");
 }
@@ -186,7 +184,6 @@ std::optional<long> Host::exchange(gate::Exchange& exchange) {
     await_threads();
   }
   activity_ = kRuns | kIsBusy;
-  if (exchange.talks_on) activity_ |= kTalksOn;
   if (!exchange.is_sent) {
     if (disk_.holds_changes()) return std::nullopt;  // nobody may hear of them before their receipt
     log_.close(rounds_.step());
@@ -204,9 +201,9 @@ std::optional<long> Host::exchange(gate::Exchange& exchange) {
     arrived_.write(memory_, std::exchange(size, size + bytes.size()), bytes);
   });
   may_have_mail_ = false;
-  if (size == 0 && exchange.waiting_call != nullptr && !pacing_.has_just_ended()) {
+  const bool was_paced = std::exchange(at<gate::Board>(board_)->is_paced, false);
+  if (size == 0 && exchange.waiting_call != nullptr && !was_paced) {
     activity_ &= ~kIsBusy;
-    pacing_.note_idle();
     if (!rounds_.is_stuck()) return std::nullopt;
     fail(fmt::format("deadlock: {} waits for a message, but every rank waits or has exited",
                      exchange.waiting_call));
@@ -224,7 +221,7 @@ std::nullopt_t Host::exit(int status) {
   exit_status_ = status;
   streams_.end_output();
   if (!disk_.holds_changes()) disk_.finish();
-  activity_ = disk_.holds_changes() || pacing_.withholds_lines() ? kRuns : Activity{};
+  activity_ = disk_.holds_changes() ? kRuns : Activity{};
   return std::nullopt;
 }
 
@@ -234,7 +231,7 @@ std::nullopt_t Host::fail_after_output(const std::string& message) {
   constexpr const char* kRepeated =
       ", as it did before. A resume replays what the program had read. If you have mended a file "
       "since, pass --accept-changed-inputs, or else --start-over";
-  // The first boundary ends any pacing, and the second prints.
+  // Others may print only once the first boundary has brought their messages.
   if (++failing_boundaries_ > 2) fail(repeats_failure_ ? message + kRepeated : message);
   streams_.end_last_line();
   std::thread([message, last_words = streams_]() mutable {
@@ -243,7 +240,7 @@ std::nullopt_t Host::fail_after_output(const std::string& message) {
     last_words.spill();
     std::_Exit(EXIT_FAILURE);
   }).detach();
-  activity_ = kRuns | kIsBusy | kNeedsJob | kFails;
+  activity_ = kRuns | kIsBusy | kNeedsJob;
   return std::nullopt;
 }
 
@@ -260,6 +257,15 @@ void Host::report_crash(int signal, Address instruction) {
   streams_.spill();
   fmt::print(stderr, "{} at {}{}\n", ::strsignal(signal), code_.describe(instruction),
              signal == SIGILL ? ". The code may be for another processor than this machine's" : "");
+}
+
+// Another thread might be in the middle of a send.
+void Host::send_outbox() {
+  gate::Outbox* const outbox = at<gate::Outbox>(outbox_);
+  if (outbox == nullptr || outbox->parcels == nullptr || log_.has_threads()) return;
+  for (const gate::Parcel& parcel :
+       std::span(outbox->parcels, std::exchange(outbox->parcel_count, 0)))
+    rounds_.send(parcel.rank, {parcel.bytes, parcel.size});
 }
 
 void Host::let_threads_go_on() {
@@ -288,9 +294,9 @@ void Host::pass_boundary() {
   disk_.end_superstep();
   const bool is_replaying = disk_.holds_changes() && log_.is_replaying();
   log_.close(rounds_.step());
-  if (disk_.holds_changes()) make_changes(is_replaying);
+  disk_.holds_changes() ? make_changes(is_replaying) : send_outbox();
   may_have_mail_ = true;
-  rounds_.pass(activity_ | pacing_.before_boundary());
+  rounds_.pass(activity_);
   begin_superstep();
 }
 
@@ -303,8 +309,6 @@ void Host::begin_superstep() {
     std::_Exit(EXIT_SUCCESS);
   }
   process_calls_.begin_superstep();
-  pacing_.after_boundary(rounds_);
-  streams_.withhold_lines(pacing_.withholds_lines());
   if (const auto receipt = std::exchange(receipt_, std::nullopt))
     observe(worker_, rounds_.step(), encode(*receipt).header);
 }

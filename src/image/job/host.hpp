@@ -2,8 +2,8 @@
 #pragma once
 
 #include "image/files/file_calls.hpp"
-#include "image/job/pacing.hpp"
 #include "image/job/process_calls.hpp"
+#include "image/job/rounds.hpp"
 #include "image/machine/loader.hpp"
 
 namespace polder::image {
@@ -21,14 +21,15 @@ class Host {
   void fields_of_0_4(auto& archive, const auto& open_files) {
     archive(memory_, code_, streams_, books_, disk_);
     open_files();
-    archive(process_calls_, rounds_, pacing_, arrived_, may_have_mail_, receipt_, uses_avx2_,
+    std::array<int, 2> unused{};
+    archive(process_calls_, rounds_, board_, unused, arrived_, may_have_mail_, receipt_, uses_avx2_,
             has_finalized_, failing_boundaries_, exit_status_);
   }
   void all_fields(auto& archive) {
     fields_of_0_4(archive, [&] { archive(files_); });
     books_.fields_since_0_4(archive);
     disk_.fields_since_0_4(archive);
-    archive(mapped_);
+    archive(mapped_, outbox_);
   }
 
   std::string save();
@@ -43,6 +44,7 @@ class Host {
   [[noreturn]] void fail(const std::string& message);
   void report_crash(int signal, Address instruction);
 
+  void send_outbox();
   void let_threads_go_on();
   void await_threads();
   void make_changes(bool is_replaying);
@@ -64,8 +66,9 @@ class Host {
   FileCalls file_calls_{files_, disk_, program_.path};
   ProcessCalls process_calls_{memory_, code_, threads_, files_, mapped_, log_};
   Rounds rounds_{job_, [this] { return streams_.take_lines(); }};
-  Pacing pacing_;
 
+  Address board_ = 0;
+  Address outbox_ = 0;
   Activity activity_ = 0;           // in this superstep
   ImageBuffer arrived_;             // messages
   std::optional<Receipt> receipt_;  // of the last superstep's changes

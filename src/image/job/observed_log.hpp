@@ -20,7 +20,7 @@ class ObservedLog {
     kFileStatus,
     kFileContent,
     kErrorOutput,
-    kPace,
+    kOrders,
     kFileFacts,
     kTurn,
     kBatch,

@@ -20,7 +20,7 @@ constexpr int kInwardSuperstepsForPodLoop = 3;
 // Lines are printed, and the job is saved, only at its own boundaries.
 constexpr Index kMostPodSupersteps = 512;
 
-constexpr int kFlagCount = std::bit_width<Activity>(kWantsPacing);
+constexpr int kFlagCount = 9;  // as saves have them
 
 }  // namespace
 

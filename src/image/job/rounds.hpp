@@ -16,10 +16,6 @@ enum Flag : std::uint32_t {
   kHasSent = 1 << 2,
   kNeedsJob = 1 << 3,  // the pod's boundary is not enough
   kHolds = 1 << 4,     // it needs one more superstep before anybody computes
-  kFails = 1 << 5,
-  kTalksOn = 1 << 6,  // for these three, see pacing.hpp
-  kNeedsOrder = 1 << 7,
-  kWantsPacing = 1 << 8,
 };
 using Activity = std::uint32_t;  // flags
 

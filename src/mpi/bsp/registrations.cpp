@@ -1,5 +1,7 @@
 #include "mpi/bsp/registrations.hpp"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "mpi/core/host.hpp"
@@ -12,12 +14,16 @@ void Registrations::push(const void* address, int size) {
                        address != nullptr ? size : 0);
 }
 
-int Registrations::number_of(const void* address, std::size_t newer) const {
-  const auto found = numbers_.find(address);
-  if (found == numbers_.end() || found->second.size() <= newer)
-    fail("the area is not registered. Call bsp_push_reg, and then bsp_sync");
-  return found->second.rbegin()[newer];
+int Registrations::newest(const void* address, int before, std::span<const int> but_for) const {
+  if (const auto found = numbers_.find(address); found != numbers_.end()) {
+    for (const int number : std::views::reverse(found->second)) {
+      if (number < before && std::ranges::count(but_for, number) == 0) return number;
+    }
+  }
+  fail("the area is not registered. Call bsp_push_reg, and then bsp_sync");
 }
+
+int Registrations::number_of(const void* address) const { return newest(address, next_number_); }
 
 std::span<char> Registrations::part_of(int number, int offset, int size) const {
   const std::span<char> area = areas_.at(number);
@@ -33,14 +39,13 @@ void Registrations::apply(const std::function<void(std::span<int>)>& agree) {
   }
   if (popped_.empty()) return;
   std::vector<int> numbers;
-  std::map<const void*, std::size_t> earlier;
-  for (const void* address : popped_)
-    numbers.push_back(address != nullptr ? number_of(address, earlier[address]++) : -1);
+  for (const auto& [address, before] : popped_)
+    numbers.push_back(address != nullptr ? newest(address, before, numbers) : -1);
   agree(numbers);
   auto next = numbers.begin();
-  for (const void* address : std::exchange(popped_, {})) {
+  for (const auto& [address, before] : std::exchange(popped_, {})) {
     const int agreed = *next++;
-    const int number = agreed >= 0 ? agreed : number_of(nullptr);
+    const int number = agreed >= 0 ? agreed : newest(nullptr, before);
     if (std::erase(numbers_[address], number) == 0)
       fail("the processes have not called bsp_pop_reg for the same areas, in the same order");
     if (numbers_[address].empty()) numbers_.erase(address);

@@ -12,10 +12,9 @@ class Registrations {
  public:
   // These take effect at the next `apply`.
   void push(const void* address, int size);
-  void pop(const void* address) { popped_.push_back(address); }
+  void pop(const void* address) { popped_.emplace_back(address, next_number_ + push_count()); }
 
-  // The newest area at this address, but for some `newer` ones.
-  int number_of(const void* address, std::size_t newer = 0) const;
+  int number_of(const void* address) const;  // of the newest area there
   std::span<char> part_of(int number, int offset, int size) const;
 
   int push_count() const { return std::ssize(pushed_); }
@@ -26,11 +25,13 @@ class Registrations {
   void apply(const std::function<void(std::span<int>)>& agree);
 
  private:
+  int newest(const void* address, int before, std::span<const int> but_for = {}) const;
+
   std::map<int, std::span<char>> areas_;
   std::map<const void*, std::vector<int>> numbers_;  // the newest last
   int next_number_ = 0;
   std::vector<std::span<char>> pushed_;
-  std::vector<const void*> popped_;
+  std::vector<std::pair<const void*, int>> popped_;  // with the number of the next push
 };
 
 }  // namespace polder::mpi

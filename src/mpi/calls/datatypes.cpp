@@ -142,8 +142,7 @@ int MPI_Type_free(MPI_Datatype* datatype) {
 
 int MPI_Type_size(MPI_Datatype datatype, int* size) {
   const Call call;
-  const MPI_Aint bytes = datatypes()[datatype].size;
-  *size = std::in_range<int>(bytes) ? static_cast<int>(bytes) : MPI_UNDEFINED;
+  *size = int_or_undefined(datatypes()[datatype].size);
   return MPI_SUCCESS;
 }
 
@@ -179,6 +178,6 @@ int MPI_Unpack(const void* inbuf, int insize, int* position, void* outbuf, int o
 
 int MPI_Pack_size(int incount, MPI_Datatype datatype, MPI_Comm /*comm*/, int* size) {
   const Call call;
-  *size = static_cast<int>(Buffer(nullptr, incount, datatype).size());
+  *size = int_or_undefined(Buffer(nullptr, incount, datatype).size());
   return MPI_SUCCESS;
 }

@@ -152,7 +152,7 @@ int MPI_Iprobe(int source, int tag, MPI_Comm comm, int* flag, MPI_Status* status
 int MPI_Get_count(const MPI_Status* status, MPI_Datatype datatype, int* count) {
   const Call call;
   const std::uint64_t unit = std::max<MPI_Aint>(datatypes()[datatype].size, 1);
-  *count = size_in(*status) % unit == 0 ? static_cast<int>(size_in(*status) / unit) : MPI_UNDEFINED;
+  *count = size_in(*status) % unit == 0 ? int_or_undefined(size_in(*status) / unit) : MPI_UNDEFINED;
   return MPI_SUCCESS;
 }
 

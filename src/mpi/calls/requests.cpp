@@ -27,7 +27,9 @@ bool is_any_over(Requests some) {
 }
 
 MPI_Status* status_at(MPI_Status* statuses, int place) {
-  return statuses != nullptr ? statuses + place : nullptr;
+  if (statuses == nullptr) return nullptr;
+  statuses[place].MPI_ERROR = MPI_SUCCESS;  // only in an empty status, or one of several
+  return statuses + place;
 }
 
 }  // namespace
@@ -48,7 +50,7 @@ int MPI_Startall(int count, MPI_Request array_of_requests[]) {
 
 int MPI_Wait(MPI_Request* request, MPI_Status* status) {
   const Call call;
-  if (!is_active(*request)) return describe({}, status), MPI_SUCCESS;
+  if (!is_active(*request)) return describe({}, status_at(status, 0)), MPI_SUCCESS;
   Request& waiting = requests()[*request];
   await(waiting.active, status);
   waiting.active.reset();
@@ -66,7 +68,7 @@ int MPI_Waitall(int count, MPI_Request array_of_requests[], MPI_Status* array_of
 int MPI_Waitany(int count, MPI_Request array_of_requests[], int* index, MPI_Status* status) {
   const Call call;
   const Requests some(array_of_requests, count);
-  post().require_order();
+  post().note_look();
   post().wait_until([&] { return is_any_over(some); });
   const auto ready = std::ranges::find_if(some, is_ready);
   *index = ready != some.end() ? static_cast<int>(ready - some.begin()) : MPI_UNDEFINED;
@@ -78,7 +80,7 @@ int MPI_Waitsome(int incount, MPI_Request array_of_requests[], int* outcount,
                  int array_of_indices[], MPI_Status* array_of_statuses) {
   const Call call;
   const Requests some(array_of_requests, incount);
-  post().require_order();
+  post().note_look();
   post().wait_until([&] { return is_any_over(some); });
   *outcount = std::ranges::any_of(some, is_active) ? 0 : MPI_UNDEFINED;
   for (int place = 0; place < incount; ++place) {
@@ -91,7 +93,8 @@ int MPI_Waitsome(int incount, MPI_Request array_of_requests[], int* outcount,
 
 int MPI_Test(MPI_Request* request, int* flag, MPI_Status* status) {
   const Call call;
-  MPI_Testall(1, request, flag, status);
+  *flag = post().test([&] { return are_all_over(Requests(request, 1)); });
+  if (*flag != 0) MPI_Wait(request, status);
   return MPI_SUCCESS;
 }
 

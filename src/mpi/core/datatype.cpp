@@ -19,6 +19,7 @@ Handles<Datatype> predefined_types() {
                              .alignment = kAlignment<T>,
                              .element = handle});
   });
+  types[MPI_SHORT_INT].blocks = {{0, sizeof(short)}, {alignof(int), sizeof(int)}};
   return types;
 }
 

@@ -33,6 +33,10 @@ struct Datatype {
 
 Handles<Datatype>& datatypes();
 
+inline int int_or_undefined(std::uint64_t count) {
+  return std::in_range<int>(count) ? static_cast<int>(count) : MPI_UNDEFINED;
+}
+
 // Some elements in a program's memory.
 class Buffer {
  public:

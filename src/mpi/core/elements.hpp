@@ -17,7 +17,8 @@ struct [[gnu::packed]] Located {
 template <class T>
 inline constexpr std::size_t kAlignment = alignof(T);
 template <class Value, class Index>
-inline constexpr std::size_t kAlignment<Located<Value, Index>> = alignof(Value);
+inline constexpr std::size_t kAlignment<Located<Value, Index>> = std::max(alignof(Value),
+                                                                          alignof(Index));
 
 // Calls `visit` with each handle, and a value of its type.
 void for_each_element(auto visit) {
@@ -41,6 +42,9 @@ void for_each_element(auto visit) {
       {MPI_C_FLOAT_COMPLEX, MPI_CXX_FLOAT_COMPLEX, MPI_COMPLEX, MPI_COMPLEX8});
   all(std::complex<double>(),
       {MPI_C_DOUBLE_COMPLEX, MPI_CXX_DOUBLE_COMPLEX, MPI_COMPLEX16, MPI_DOUBLE_COMPLEX});
+  all(std::complex<long double>(), {MPI_C_LONG_DOUBLE_COMPLEX, MPI_CXX_LONG_DOUBLE_COMPLEX});
+  all(Located<short, int>{}, {MPI_SHORT_INT});
+  all(Located<long double, int>{}, {MPI_LONG_DOUBLE_INT});
   all(Located<float, int>{}, {MPI_FLOAT_INT});
   all(Located<double, int>{}, {MPI_DOUBLE_INT});
   all(Located<long, int>{}, {MPI_LONG_INT});

@@ -59,14 +59,16 @@ class Spread {
  public:
   Spread(const std::string& packed, int count, MPI_Datatype handle) {
     const Datatype& type = datatypes()[handle];
-    MPI_Aint begin = 0;
-    MPI_Aint end = type.upper;
+    MPI_Aint begin = std::min(type.lower, type.upper);
+    MPI_Aint end = std::max(type.lower, type.upper);
     for (const Datatype::Block& block : type.blocks) {
       begin = std::min(begin, block.offset);
       end = std::max(end, block.offset + block.size);
     }
-    memory_.resize(end - begin + (count - 1) * type.extent());
-    origin_ = memory_.data() - begin;
+    const MPI_Aint last = (count - 1) * type.extent();
+    begin = (begin + std::min(last, 0L)) & -MPI_Aint{alignof(std::max_align_t)};
+    memory_.resize(end + std::max(last, 0L) - begin);
+    origin_ = reinterpret_cast<char*>(reinterpret_cast<std::uintptr_t>(memory_.data()) - begin);
     buffer_ = Buffer(origin_, count, handle);
     buffer_.unpack(packed);
   }

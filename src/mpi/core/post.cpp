@@ -7,10 +7,7 @@ namespace {
 
 constexpr std::size_t kMostOutboxBytes = std::size_t{256} << 20;
 constexpr unsigned kReceiptTags = 1U << 30;
-
-// So that a standstill comes even if some ranks never wait for the one that rests.
-constexpr int kMostPacedCalls = 8192;
-constexpr int kMostBoundariesBeforeWork = 32;
+constexpr int kMostLooksInSuperstep = 256;
 
 bool matches(const Envelope& wanted, const Envelope& sent) {
   return wanted.context == sent.context &&
@@ -30,43 +27,39 @@ Post& post() {
   return post;
 }
 
-void Post::note(std::uint64_t event) {
-  pacer_.end_work();
-  pacer_.note(event);
-  Call::at_return([] { post().end_call(); });
-  if (board().is_paced && (board().has_new_lines || paced_calls_ > kMostPacedCalls))
-    require_order();
+void Post::note_look() {
+  if (++looks_ > kMostLooksInSuperstep) pass_boundary();
 }
 
-void Post::require_order() {
-  Call::at_return([] { post().end_call(); });
-  board().needs_order = call_needs_order_ = true;
-  while (board().is_paced) exchange(Call::name());
+void Post::clear_outbox() {
+  outbox_.clear();
+  parcels_.clear();
+  outbox_bytes_ = 0;
+  offer_.parcel_count = 0;
 }
 
-void Post::end_call() {
-  call_needs_order_ = false;
-  if (!board().is_paced) return;
-  ++paced_calls_;
-  if (pacer_.is_long_work_next()) {
-    for (int left = kMostBoundariesBeforeWork;
-         left > 0 && (!outbox_.empty() || board().others_talk); --left)
-      pass_boundary();
-  }
-  pacer_.begin_work();
+// Even malloc may come to a boundary.
+void Post::withdraw_offer() {
+  offer_.parcels = nullptr;
+  if (offer_.parcel_count == 0) clear_outbox();
 }
 
 void Post::enqueue(int job_rank, const Header& header, const Buffer& buffer) {
-  std::string& bytes = outbox_[job_rank];
+  if (!std::exchange(has_offered_, true)) ask_host(gate::Request::kOffer, &offer_);
+  withdraw_offer();
+  auto& [place, bytes] = outbox_.try_emplace(job_rank, outbox_.size(), "").first->second;
   bytes.append(reinterpret_cast<const char*>(&header), sizeof header);
   buffer.append_to(bytes);
   outbox_bytes_ += sizeof header + buffer.size();
+  parcels_.resize(outbox_.size());
+  parcels_[place] = {job_rank, bytes.data(), bytes.size()};
+  offer_.parcel_count = parcels_.size();
+  offer_.parcels = parcels_.data();
 }
 
 void Post::send(const Communicator& communicator, int rank, int tag, const Buffer& buffer,
                 int receipt_tag) {
   if (rank == MPI_PROC_NULL) return;
-  note(rank);
   const Envelope envelope{communicator.context, communicator.rank, tag, buffer.size()};
   enqueue(communicator.members[communicator.checked_rank(rank)],
           {envelope, board().rank, receipt_tag}, buffer);
@@ -87,7 +80,6 @@ std::list<Post::Message>::iterator Post::first_match(const Envelope& wanted) {
 }
 
 std::optional<Envelope> Post::find(const Communicator& communicator, int source, int tag) {
-  if (source == MPI_ANY_SOURCE) require_order();
   const Envelope wanted = pattern(communicator, source, tag);
   if (source == MPI_PROC_NULL) return wanted;
   const auto message = first_match(wanted);
@@ -95,8 +87,6 @@ std::optional<Envelope> Post::find(const Communicator& communicator, int source,
 }
 
 Receiving Post::receive(const Communicator& communicator, int source, int tag, Buffer buffer) {
-  note(~source);
-  if (source == MPI_ANY_SOURCE) require_order();
   auto receive =
       std::make_shared<Receive>(Receive{pattern(communicator, source, tag), std::move(buffer),
                                         communicator.rank, source == MPI_PROC_NULL});
@@ -109,6 +99,7 @@ Receiving Post::receive(const Communicator& communicator, int source, int tag, B
 }
 
 void Post::cancel(const Receiving& receive) {
+  note_look();
   if (waiting_.remove(receive) > 0) receive->is_done = receive->is_cancelled = true;
 }
 
@@ -121,24 +112,12 @@ void Post::deliver(const Header& header, std::string_view bytes, Receive& receiv
 }
 
 void Post::exchange(const char* waiting_call) {
-  std::vector<gate::Parcel> parcels;
-  for (const auto& [rank, bytes] : outbox_) parcels.push_back({rank, bytes.data(), bytes.size()});
-  gate::Exchange exchange{parcels.data(), parcels.size(), waiting_call,
-                          board().is_paced && !call_needs_order_ && !pacer_.is_long_work_next()};
+  withdraw_offer();
+  gate::Exchange exchange{parcels_.data(), parcels_.size(), waiting_call};
   ask_host(gate::Request::kExchange, &exchange);
-  outbox_.clear();
-  outbox_bytes_ = 0;
-
-  if (std::exchange(standstills_, board().standstills) != board().standstills) {
-    paced_calls_ = 0;
-    unexpected_.sort(
-        [](const Message& a, const Message& b) { return a.header.sender < b.header.sender; });
-  }
+  clear_outbox();
+  looks_ = 0;
   match({exchange.arrived, exchange.arrived_size});
-  board().needs_order =
-      call_needs_order_ || std::ranges::any_of(waiting_, [](const Receiving& one) {
-        return one->envelope.source == MPI_ANY_SOURCE;
-      });
 }
 
 void Post::match(std::string_view arrived) {

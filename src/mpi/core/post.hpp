@@ -1,5 +1,6 @@
 // Messages between ranks, and their matching. A send never waits: its copy leaves when the rank
-// next waits. What arrives at a boundary is matched in order of sender, so no clock has a say.
+// next passes a boundary. What arrives at a boundary is matched in order of sender, so no clock has
+// a say.
 #pragma once
 
 #include <list>
@@ -7,7 +8,6 @@
 
 #include "mpi/core/communicator.hpp"
 #include "mpi/core/datatype.hpp"
-#include "mpi/core/pacer.hpp"
 
 namespace polder::mpi {
 
@@ -45,17 +45,16 @@ class Post {
   // Of the message that such a receive would take now.
   std::optional<Envelope> find(const Communicator& communicator, int source, int tag);
 
-  // Before anything that depends on which message comes first.
-  void require_order();
+  // Before a look at what has arrived. A program may spin on that, even if it always succeeds.
+  void note_look();
 
   void pass_boundary() { exchange(nullptr); }
   void wait_until(const auto& is_over) {
-    note(reinterpret_cast<std::uintptr_t>(Call::name()));
     while (!is_over()) exchange(Call::name());
   }
   // A program may spin on this, so a test that fails passes one boundary and tries again.
   bool test(const auto& is_over) {
-    require_order();
+    note_look();
     if (is_over()) return true;
     pass_boundary();
     return static_cast<bool>(is_over());
@@ -72,24 +71,23 @@ class Post {
     std::string bytes;
   };
 
-  void note(std::uint64_t event);
-  void end_call();
+  void withdraw_offer();
+  void clear_outbox();
   void enqueue(int job_rank, const Header& header, const Buffer& buffer);
   void exchange(const char* waiting_call);
   void match(std::string_view arrived);
   void deliver(const Header& header, std::string_view bytes, Receive& receive);
   std::list<Message>::iterator first_match(const Envelope& wanted);
 
-  std::map<int, std::string> outbox_;  // by rank of the job
+  std::map<int, std::pair<std::size_t, std::string>> outbox_;  // by rank: place in parcels_, bytes
+  std::vector<gate::Parcel> parcels_;
+  gate::Outbox offer_;
+  bool has_offered_ = false;
   std::size_t outbox_bytes_ = 0;
   std::list<Receiving> waiting_;
   std::list<Message> unexpected_;
   unsigned receipts_ = 0;
-
-  Pacer pacer_;
-  int paced_calls_ = 0;
-  unsigned standstills_ = 0;
-  bool call_needs_order_ = false;
+  int looks_ = 0;  // since the last boundary
 };
 
 Post& post();

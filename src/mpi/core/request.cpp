@@ -14,7 +14,7 @@ Receiving nothing_to_receive() {
 
 void describe(const Envelope& envelope, MPI_Status* status, bool is_cancelled) {
   if (status == nullptr) return;
-  *status = {envelope.source, envelope.tag, MPI_SUCCESS, is_cancelled};
+  *status = {envelope.source, envelope.tag, status->MPI_ERROR, is_cancelled};
   status->size[0] = envelope.size;
   status->size[1] = envelope.size >> 32;
 }

@@ -1,6 +1,7 @@
 // A library to preload. The worker that takes away a file kills or freezes its machine, next to an
 // append. Or it stands still amid the removal of the job's notes, or kills itself after that.
-// Or it finds the disk full, or dies once it has lost the race for a folder.
+// Or it finds the disk full, or dies once it has lost the race for a folder. It also tells of a
+// syncfs.
 #include <dlfcn.h>
 #include <errno.h>
 #include <signal.h>
@@ -36,6 +37,12 @@ int mkdirat(int folder, const char* path, mode_t mode) {
   if (result < 0 && unlink("../die-as-the-loser") == 0) kill(0, SIGKILL);
   errno = error;
   return result;
+}
+
+int syncfs(int file) {
+  int (*real)(int) = dlsym(RTLD_NEXT, "syncfs");
+  unlink("../unsynced");
+  return real(file);
 }
 
 int remove(const char* path) {

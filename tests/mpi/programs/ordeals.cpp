@@ -186,7 +186,7 @@ void races_for_a_lock() {
   if (rank == 0) say(winners);
 }
 
-// Ranks that talk in turn are paced, and changing peers make the pacer free what it has learnt.
+// What the library frees comes back to the program, which may send it as padding.
 void looks_at_freed_memory() {
   constexpr int kRanks = 5, kSends = 12;
   static volatile unsigned long* blocks[500][kSends];

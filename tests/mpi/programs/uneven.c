@@ -1,6 +1,5 @@
 // uneven ROUNDS SEED: neighbours trade values in turn, so ranks finish at different boundaries. The
 // seed decides only where each rank is slow. Now and then, the order of arrivals shows.
-// With no arguments, it goes on until all ranks have once been at work at the same time.
 #include "pace.h"
 
 static int rank, ranks;
@@ -18,18 +17,6 @@ static void trade(int other, int pause) {
   if (other > rank) MPI_Send(&value, 1, MPI_UNSIGNED, other, 0, MPI_COMM_WORLD);
   value = 3 * value + got + rank;
   work(pause);
-}
-
-static void work_until_all_overlap(void) {
-  double span[2] = {0};
-  do {
-    trade(rank - 1, 0);
-    trade(rank + 1, 0);
-    span[0] = MPI_Wtime();
-    work(50000);
-    span[1] = -MPI_Wtime();
-    MPI_Allreduce(MPI_IN_PLACE, span, 2, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
-  } while (span[0] >= -span[1]);
 }
 
 static void go_round(int rounds, int seed) {
@@ -52,6 +39,6 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  argc == 1 ? work_until_all_overlap() : go_round(atoi(argv[1]), atoi(argv[2]));
+  go_round(atoi(argv[1]), atoi(argv[2]));
   MPI_Finalize();
 }

@@ -1,0 +1,42 @@
+"""Rarely used calls, and orders of calls."""
+
+import pytest
+
+from local_cluster import run
+from mpi_programs import CALM, build, inside, needs_image
+
+pytestmark = needs_image
+
+THREE = f"--shape 3 --local 1 {CALM}"
+
+
+@pytest.fixture(scope="module")
+def corners(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("corners"), "polder-mpicxx", "corners.cpp")
+
+
+@pytest.mark.parametrize(
+    "case, answer",
+    [
+        ("wildcards", "1 1 2 2 3 3 4 4 5 5 6 6"),
+        ("sends_and_sleeps", "7"),
+        ("polls_beside_a_send", "7"),
+        ("counts_and_statuses", "1 77"),
+        ("absolute_addresses", "9 6"),
+        ("rare_types", "2 5 0 7 18"),
+    ],
+)
+def test_the_answer(start_job, tmp_path, corners, case, answer):
+    result = start_job(THREE, corners, case, prefix=inside(tmp_path / "home")).finish()
+    assert (result.status, result.stdout.split()) == (0, answer.split()), result.stderr
+
+
+def test_no_timing_shows_in_a_cancel(start_job, corners):
+    fast, slow = (
+        start_job(THREE, corners, "cancels", env=env).finish() for env in ({}, {"SLOW": "1"})
+    )
+    assert len(fast.stdout.split()) == 40 and fast.stdout == slow.stdout
+
+
+def test_a_pop_leaves_the_area_that_is_pushed_after_it(tmp_path):
+    assert run(build(tmp_path, "polder-bspcc", "regrown.c")).stdout == "7\n"

@@ -183,7 +183,10 @@ def test_a_resume_after_a_halt_keeps_what_pods_wrote_before_their_saves(ordeal):
     assert [path.read_text() for path in ordeal.home.glob("table*")] == ["xxxx"] * 2
 
 
-def test_one_rank_gets_a_lock_although_the_loser_crashes(ordeal):
+@pytest.mark.parametrize("both_are_in_doubt", [False, True])
+def test_one_rank_gets_a_lock_although_the_loser_crashes(ordeal, both_are_in_doubt):
+    if both_are_in_doubt:
+        (ordeal.folder / "stand-still-as-the-winner").touch()
     ordeal.case, ordeal.wrapper = "races_for_a_lock", with_trap(ordeal.folder)
     (ordeal.folder / "die-as-the-loser").touch()
     job = ordeal.start()

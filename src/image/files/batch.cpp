@@ -78,26 +78,39 @@ const Receipt* Batch::earlier_receipt(const Change& change) const {
 }
 
 // Such a change is alone in its batch. Of those that have succeeded on this name, the last counts.
+// Of ranks that are all in doubt, the first wins that had found the name as it needed it.
 bool Batch::is_won_by_another(const Change& change) const {
   const Place& place = place_of(change.path);
   std::vector<Note> notes = place.book->of_others();
   const std::size_t of_others = notes.size();
   notes.insert(notes.end(), place.book->own().begin(), place.book->own().end());
+  const bool takes_name = change.kind == Do::kRemove || change.kind == Do::kRename;
+  const auto is_alike = [&](const Note& note) { return (note.kind != kAbsent) == takes_name; };
+  const auto is_own = [&](const Note& note) { return &note >= notes.data() + of_others; };
+  const Moment now = books_.author().now();
+  bool has_had_a_chance = false;
+  bool has_rival = false;
   const Note* last = nullptr;
-  const Note* attempt = nullptr;
+  const Note* attempt = nullptr;  // the first of a batch, which its replays go on with
+  const Note* previous = nullptr;
   for (const Note& note : notes) {
-    if (note.kind == kBegun) attempt = nullptr;
-    if (note.is_forgotten || note.moment.of_job != books_.author().now().of_job) continue;
-    if (note.is_step_back() && !note.is_of_content() && note.kind != kMode &&
-        note.path == place.path)
+    if (previous != nullptr &&
+        (note.moment != previous->moment || is_own(note) != is_own(*previous) ||
+         (!is_own(note) && note.place_in_file <= previous->place_in_file)))
+      attempt = nullptr;
+    previous = &note;
+    if (note.is_forgotten || note.moment.of_job != now.of_job) continue;
+    if (attempt == nullptr && note.is_step_back() && !note.is_of_content() && note.kind != kMode &&
+        note.path == place.path) {
       attempt = &note;
+      has_rival |= is_alike(note) && !is_own(note);
+      has_had_a_chance |= is_alike(note) && is_own(note) && note.moment == now;
+    }
     if (note.kind != kDone || attempt == nullptr || decode<Receipt>(note.text).back().result < 0)
       continue;
     if (last == nullptr || attempt->turn > last->turn) last = attempt;
   }
-  const bool takes_name = change.kind == Do::kRemove || change.kind == Do::kRename;
-  return last != nullptr && last < notes.data() + of_others &&
-         (last->kind != kAbsent) == takes_name;
+  return (has_rival && !has_had_a_chance) || (last != nullptr && !is_own(*last) && is_alike(*last));
 }
 
 void Batch::doubt_given_files() {

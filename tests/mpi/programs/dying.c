@@ -35,6 +35,8 @@ int mkdirat(int folder, const char* path, mode_t mode) {
   const int result = real(folder, path, mode);
   const int error = errno;
   if (result < 0 && unlink("../die-as-the-loser") == 0) kill(0, SIGKILL);
+  if (result == 0 && strcmp(path, "lock") == 0 && unlink("../stand-still-as-the-winner") == 0)
+    pause();
   errno = error;
   return result;
 }

@@ -143,6 +143,7 @@ def _compiled_wrappers(guard: object, frames: list[FrameType]) -> Iterator[Any]:
     iterators = [
         each for each in everything if type(each) in classes and type(each) is not GeneratorType
     ]
+    del everything  # which may hold this frame
     methods = (frame for frame in frames if frame.f_code.co_name == "__next__")
     asking = {id(_core.variables_of(frame).get(frame.f_code.co_varnames[0])) for frame in methods}
 

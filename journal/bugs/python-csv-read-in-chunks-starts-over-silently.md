@@ -13,4 +13,6 @@ and fails the rollback by name, as the manual says of iterators. pandas gives no
 
 **Test.** `test_hidden_state_is_named_early_and_fails_a_resume` in `tests/languages/test_python_consumers.py`.
 
-**Also.** A compiled iterator of which nothing visible changes still counts as a library's compiled state.
+**Also.** `re.finditer`, `os.scandir` and a database's cursor advance with no visible change at all. A compiled iterator that is not
+known to show its place is refused if the loop's body names it. One that only a called function advances still passes as a
+library's compiled state.

@@ -526,7 +526,15 @@ void bind_survey(py::module_& module) {
         return std::make_shared<Survey>(kinds, nullptr);
       }))
       .def_readonly("frames", &Survey::frames)
-      .def_readonly("entries", &Survey::entries)
+      .def("of_kind",
+           [](const Survey& self, int kind) {
+             std::vector<py::handle> objects;
+             for (const Entry& entry : self.entries) {
+               if (entry.kind == static_cast<Kind>(kind))
+                 objects.emplace_back(resolved(entry.object));
+             }
+             return objects;
+           })
       .def("find", &Survey::find, py::return_value_policy::reference)
       .def("doubtful", &Survey::doubtful)
       .def("shared_names", &Survey::shared_names)

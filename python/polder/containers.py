@@ -14,6 +14,7 @@ import numpy as np
 
 from polder import buffers, constants, kinds
 
+_CLOSED = b""  # in place of the pickle of a file in memory
 _NEVER_FINALIZED: list[Any] = []
 
 
@@ -21,6 +22,8 @@ def taken_apart(whole: Any) -> tuple[Any, ...]:
     """Its pickle, and then the parts that are surveyed by themselves: those that other variables
     may share, and those with no pickle. Nothing, if it has no compiled state to give."""
     cls, attributes = type(whole), kinds.attributes_of(whole)
+    if issubclass(cls, io.IOBase) and whole.closed:
+        return _CLOSED, cls
     cores = _cores_of(whole)
     if kinds.is_made_from_survey(cls) and not cores:
         return ()
@@ -96,6 +99,9 @@ def made_of(parts: Sequence[Any]) -> Any:
         def persistent_load(self, at: int) -> Any:
             return held[at]
 
+    if parts[0] == _CLOSED:
+        (file := parts[1]()).close()
+        return file
     held = list(parts)
     try:
         return Unpickler(io.BytesIO(parts[0])).load()
@@ -123,9 +129,15 @@ def put_together(whole: Any, parts: list[Any]) -> None:
     cls = type(whole)
     if not parts or not can_be_put_together(cls):  # a new one has been made of them
         return
+    if parts[0] == _CLOSED:
+        whole.close()
+        return
     copy = copy_of(parts)
     if isinstance(whole, (bytearray, array.array)):
         whole[:] = copy
+    elif isinstance(whole, io.BytesIO) and len(whole.getvalue()) == len(copy.getvalue()):
+        whole.getbuffer()[:] = copy.getvalue()  # a view may show it
+        whole.seek(copy.tell())
     elif not kinds.is_read_in_full(cls):
         if (state := (*copy.__reduce_ex__(5), None)[2]) is not None:
             whole.__setstate__(state)

@@ -7,15 +7,16 @@ then be as it was saved, or the job fails by name.
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import importlib
 import os
 import pickle
 from enum import Enum
 from types import CodeType
-from typing import TYPE_CHECKING, Any, NamedTuple, Union
+from typing import TYPE_CHECKING, Any, Callable, NamedTuple, Union
 
-from polder import _core, buffers, kinds
+from polder import _core, buffers, kinds, saves_of_0_4
 from polder.paths import Path, Paths, describe, is_mere_value, pairs_in
 
 if TYPE_CHECKING:
@@ -54,26 +55,55 @@ class Imported:
         return [(path, self._digest_of(entry)) for entry, path in self._entries]
 
     def _digest_of(self, entry: _core.Entry) -> bytes:
-        items = [*map(self._name_of, entry.items())]
-        form = entry.form
-        if isinstance(entry.object, (set, frozenset)):
-            items, form = sorted(items), None
-        pairs = pairs_in(entry.attributes()).items()
-        attributes = sorted((key, self._name_of(value)) for key, value in pairs)
-        code = getattr(entry.object, "__qualname__") if entry.kind == kinds.FUNCTION else ""
-        # The place of an iterator cannot be compared, so it is like no other.
-        place = os.urandom(8) if entry.kind == kinds.ITERATOR else b""
-        text = repr((entry.type.__name__, code, place, form, items, attributes))
-        digest = hashlib.sha256(text.encode())
-        if entry.bytes:
-            digest.update(buffers.content_of(entry).tobytes())
-        return digest.digest()
+        form = entry.form if entry.kind == kinds.ARRAY else None
+        cells = buffers.content_of(entry) if entry.bytes else None
+        return _digest(
+            entry, self.paths.to, entry.items(), pairs_in(entry.attributes()), form, cells
+        )
 
-    def _name_of(self, part: object) -> str:
-        return repr(part) if _is_literal(part) else repr(self.paths.to(part))
+    def digests_as_of_0_4(self, paths: list[Path]) -> list[tuple[Path, bytes]]:
+        """Of the objects to which those ways of that release lead."""
+        entries = {}
+        for path in paths:
+            with contextlib.suppress(LookupError):
+                entries[path] = self.paths.survey.find(self.paths.follow(path))
+        ways = {id(entry.object): path for path, entry in entries.items() if entry}
+        return [
+            (path, _digest(entry, lambda it: ways.get(id(it)), *saves_of_0_4.state_of(entry)))
+            for path, entry in entries.items()
+            if entry
+        ]
 
 
-def again(saved: Union[str, bytes], opened: _core.Survey, guard: LoopGuard) -> Paths:
+def _digest(
+    entry: _core.Entry,
+    way_to: Callable[[Any], object],
+    items: list[Any],
+    names: dict[str, Any],
+    form: Any,
+    cells: Any,
+) -> bytes:
+    def name_of(part: object) -> str:
+        return repr(part if _is_literal(part) else way_to(part))
+
+    items = [*map(name_of, items)]
+    if issubclass(entry.type, (set, frozenset)):
+        items.sort()
+    attributes = sorted((key, name_of(value)) for key, value in names.items())
+    code = getattr(entry.object, "__qualname__") if entry.kind == kinds.FUNCTION else ""
+    # The place of an iterator cannot be compared, so it is like no other.
+    place = os.urandom(8) if entry.kind == kinds.ITERATOR else b""
+    digest = hashlib.sha256(
+        repr((entry.type.__name__, code, place, form, items, attributes)).encode()
+    )
+    if cells is not None:
+        digest.update(cells.tobytes())
+    return digest.digest()
+
+
+def again(
+    saved: Union[str, bytes], opened: _core.Survey, guard: LoopGuard, is_of_0_4: bool
+) -> Paths:
     if isinstance(saved, str):
         guard.refuse(saved)
     state: State = pickle.loads(saved)
@@ -81,9 +111,14 @@ def again(saved: Union[str, bytes], opened: _core.Survey, guard: LoopGuard) -> P
     for name, values in state.values.items():
         vars(modules[name]).update(values)
     imported = Imported(list(modules), _core.Survey(), opened)
-    if changed := set(state.digests) ^ set(imported.digests()):
+    ways = [path for path, _ in state.digests]
+    digests = imported.digests_as_of_0_4(ways) if is_of_0_4 else imported.digests()
+    if changed := set(state.digests) ^ set(digests):
         path = min((path for path, _ in changed), key=lambda it: (len(it) == 1, len(it), repr(it)))
-        guard.refuse(f"{describe(path)} of the module {path[0][1]}{_REMEDY}")
+        what = f"{describe(path)} of the module {path[0][1]}"
+        if not is_of_0_4:
+            guard.refuse(what + _REMEDY)
+        guard.refuse_old_save("that kept no objects of a module which a loop imports", [what])
     return imported.paths
 
 

@@ -34,7 +34,14 @@ HIDDEN_ROOTS = (getattr(random.random, "__self__"), getattr(np.random.random, "_
 # Types of the standard library whose attributes the program names.
 OPEN_TO_ANY_NAME = types.FunctionType, types.SimpleNamespace, argparse.Namespace
 
-BOUND = (types.MethodType, types.BuiltinMethodType, functools.partial, staticmethod, classmethod)
+BOUND = (
+    types.MethodType,
+    types.BuiltinMethodType,
+    functools.partial,
+    staticmethod,
+    classmethod,
+    property,
+)
 VIEWS_OF_DICTS: Any = (type({}.keys()), type({}.values()), type({}.items()), types.MappingProxyType)
 WEAK: Any = (weakref.ref, *weakref.ProxyTypes)
 WEAK_CONTAINERS = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
@@ -52,7 +59,7 @@ _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, "/site-packages/", "/dist-p
 _VALUES = (type(None), bool, int, float, complex, str, bytes, range, slice, type(...))
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _KINDS: list[tuple[Any, int]] = [
-    ((np.void, memoryview, *WEAK, contextvars.ContextVar), ASKED),
+    ((np.void, memoryview, *WEAK, BaseException, contextvars.ContextVar), ASKED),
     ((np.generic, np.dtype, np.ufunc, type(np.ma.masked), types.CodeType), VALUE),
     (random.SystemRandom, OPAQUE),
     (np.ndarray, ARRAY),

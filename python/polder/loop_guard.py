@@ -36,6 +36,7 @@ class LoopGuard:
         self.worker = worker
         self.scratch: Optional[Scratch] = None
         self._count = count
+        self._statements: list[ForStatement] = []
         self.unsaved = ""  # what has turned out, since the loop opened, to be lost in any rollback
         self._maker = id(maker)
         self._asker: Optional[tuple[CodeType, int]] = None  # the line that took the first superstep
@@ -78,11 +79,16 @@ class LoopGuard:
         if hidden.all:
             self.warn(" and ".join(hidden.all))
         statements = list(_statements_from(sys._getframe(1)))
+        self._statements = [each for _, each in statements]
         if self._is_direct and statements and not hidden.all:
             frame, statement = statements[0]
             self.scratch = Scratch(frame, statement.spent_variables)
             return statement.may_jump
         return not statements or any(each.may_jump or each.returns for _, each in statements)
+
+    def names(self, name: str) -> bool:
+        """Whether the loop's body has that variable or attribute."""
+        return any(name in each.names for each in self._statements)
 
     def warn(self, what: str) -> None:
         if self.worker.rank() == 0:

@@ -22,6 +22,10 @@ from polder import _core, buffers, containers, files, kinds, structs
 from polder.buffers import cells_of, has_cells_to_save, owner_of  # noqa: F401 (for the binding)
 from polder.lost import Lost
 
+_WITH_VISIBLE_PLACES = set(
+    "builtins itertools collections _collections array _csv _struct numpy".split()
+)
+
 
 def parts_of(thing: Any) -> tuple[Any, ...]:
     """For the kinds that are asked. Bytes stand for what has no object of its own."""
@@ -41,10 +45,12 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
         return weakref.ref.__call__(thing), thing.__callback__
     if isinstance(thing, contextvars.ContextVar):
         return (thing.get(),) if thing in contextvars.copy_context() else ()
+    if isinstance(thing, BaseException):
+        return (thing.args,)
     if isinstance(thing, kinds.VIEWS_OF_DICTS):
         return tuple(gc.get_referents(thing))
     if isinstance(thing, kinds.BOUND):
-        names = "__self__", "__func__", "func", "args", "keywords"
+        names = "__self__", "__func__", "func", "args", "keywords", "fget", "fset"
         return tuple(getattr(thing, name, None) for name in names)
     if isinstance(thing, np.random.Generator):
         return (thing.bit_generator,)
@@ -85,6 +91,8 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
         setattr(thing, "cell_contents", *parts) if parts else delattr(thing, "cell_contents")
     elif isinstance(thing, (np.ndarray, np.void, mmap.mmap)):
         buffers.put_parts(thing, parts)
+    elif isinstance(thing, BaseException):
+        thing.args = parts[0] if parts else thing.args  # saves of 0.4.0 have none
     elif isinstance(thing, contextvars.ContextVar):
         thing.set(*parts)
     elif isinstance(thing, np.random.RandomState):
@@ -148,6 +156,19 @@ def can_take(old: _core.Entry, new: _core.Entry) -> bool:
     if new.type is contextvars.ContextVar:
         return bool(new.items())
     return new.kind != kinds.ITERATOR and not (new.kind == kinds.ASKED and kinds.is_hash(new.type))
+
+
+def moves_unseen(iterator: Any) -> bool:
+    """Whether a compiled one may advance with no change in its bytes, or in what it refers to."""
+    if type(iterator).__name__ == "callable_iterator":  # as `re.finditer` gives
+        owners = (
+            each.__self__
+            for each in gc.get_referents(iterator)
+            if isinstance(each, types.BuiltinMethodType)
+        )
+        return any(kinds.kind_of(type(each)) == kinds.OPAQUE for each in owners)
+    is_idle_cursor = getattr(iterator, "description", "") is None
+    return not is_idle_cursor and type(iterator).__module__ not in _WITH_VISIBLE_PLACES
 
 
 def has_place(entry: _core.Entry) -> bool:

@@ -9,7 +9,7 @@ from typing import Any
 from polder import _core, kinds
 from polder.changes import change_between, differences
 from polder.paths import Path, Paths, describe, is_ordered, pairs_in
-from polder.statement import ForStatement
+from polder.statement import ForStatement, names_in
 
 
 def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
@@ -21,8 +21,7 @@ def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
         each, following = statement.code.all[at : at + 2]
         if not any(kind in each.opname for kind in ("_FAST", "_NAME", "_GLOBAL", "_DEREF")):
             continue
-        # From Python 3.13, one instruction may stand for two.
-        pair = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+        pair = names_in(each)
         for name, deed in zip(pair, each.opname.replace("_BORROW", "").split("_FAST_")):
             if name not in bound or kinds.is_outside(type(value := bound[name])):
                 continue

@@ -6,6 +6,8 @@ import collections
 import types
 from typing import Any, Callable, Generator, Hashable, Iterable, Optional, Sequence
 
+import numpy as np
+
 from polder import _core, kinds, saves_of_0_4
 from polder.lost import Lost
 
@@ -60,6 +62,7 @@ class Paths:
             self.frames, self._roots = {}, {name: imported[name] for name in modules}
         self._known: dict[int, Path] = {}
         self._members: dict[int, dict[str, list[Any]]] = {}
+        self._former_items: dict[int, list[Any]] = {}
         self._has_seen_all = False
         self._search = self._all()
 
@@ -95,10 +98,14 @@ class Paths:
             entry = entry or self.survey.find(thing)
             if type(thing) is Lost:
                 thing = self._step_through(thing, how, key)
-            elif how == "part":
-                thing = saves_of_0_4.part_of(thing, entry, key)
+            elif how == "part" and not entry and isinstance(thing, np.ndarray):
+                thing = thing.base  # of a view that only a pickle makes
             elif not entry or how == "?" or (how == "[" and not dict.__contains__(thing, key)):
                 raise IndexError(describe(path))
+            elif how == "part":
+                if id(thing) not in self._former_items:
+                    self._former_items[id(thing)] = saves_of_0_4.state_of(entry)[0]
+                thing = self._former_items[id(thing)][key]
             elif how == "type":
                 thing = type(thing)
             elif how == "[":

@@ -44,7 +44,7 @@ def restore(opened: _core.Survey, saved: bytes, guard: LoopGuard) -> None:
     followed."""
     is_of_0_4 = not saved.startswith(HEAD)
     if is_of_0_4 and not np.__version__.startswith("1."):
-        if any(entry.bytes for entry in opened.entries):
+        if opened.of_kind(kinds.ARRAY):
             guard.refuse_old_save("that saw no changes in the arrays of NumPy 2", ["an array"])
     try:
         with no_collections(), contextlib.closing(Paths(opened)) as paths:
@@ -53,7 +53,7 @@ def restore(opened: _core.Survey, saved: bytes, guard: LoopGuard) -> None:
                 _put_own_state(deed, guard)
             _Items(deeds, is_of_0_4).put_all()
             if tables := [each.thing for each in deeds if kinds.is_table(type(each.thing))]:
-                earlier = [each.object for each in opened.entries if kinds.is_table(each.type)]
+                earlier = [it for it in opened.of_kind(kinds.PICKLED) if kinds.is_table(type(it))]
                 containers.link_tables(earlier + tables)
     except _core.Error:
         raise
@@ -79,7 +79,9 @@ class _Reader(pickle.Unpickler):
         while self._file.tell() < self._size:
             where, change = self.load()
             if where is None:
-                self._imported = imports.again(change, self._paths.survey, self._guard)
+                self._imported = imports.again(
+                    change, self._paths.survey, self._guard, self._is_of_0_4
+                )
                 continue
             is_given = isinstance(where, list)
             try:

@@ -16,16 +16,28 @@ if TYPE_CHECKING:
     from polder.changes import Change
 
 
-def part_of(thing: Any, entry: Optional[_core.Entry], at: int) -> Any:
-    if _was_pickled(type(thing)):
-        return _arrays_in(thing)[at - 1]
-    if slots := _slots_of(type(thing)):
-        return getattr(thing, slots[at], NotImplemented)
-    if isinstance(thing, np.ndarray) and isinstance(thing.base, np.ndarray):
-        return thing.base
-    if not entry:
-        raise IndexError(at)
-    return entry.item(at)
+def state_of(entry: _core.Entry) -> tuple[list[Any], dict[str, Any], Any, Any]:
+    """The items, attributes, form and cells that a survey of that release would have seen."""
+    thing, cls, pairs = entry.object, entry.type, entry.attributes()
+    names = {
+        name: value
+        for name, value in zip(pairs[::2], pairs[1::2])
+        if not name.startswith("__") and name not in kinds.slots_of(cls)
+    }
+    if _was_pickled(cls):
+        return _taken_apart(thing), {}, None, None
+    if slots := _slots_of(cls):
+        return [getattr(thing, name, NotImplemented) for name in slots], names, None, None
+    if entry.kind == kinds.ARRAY:
+        if isinstance(thing.base, np.ndarray):
+            return [thing.base], names, entry.form[:2], None
+        if thing.dtype == object:
+            return entry.items(), names, entry.form[:2], None
+        return [], names, entry.form[:2], np.asarray(thing) if thing.flags.writeable else None
+    is_librarys = entry.kind == kinds.FUNCTION and entry.items()[:1] in ([], [None])
+    if is_librarys or issubclass(cls, (property, *kinds.VIEWS_OF_DICTS)):
+        return [], {}, None, None
+    return entry.items()[: 5 if issubclass(cls, kinds.BOUND) else None], names, None, None
 
 
 def upgraded(thing: Any, change: Change, is_new: bool) -> Change:
@@ -71,8 +83,8 @@ def _slots_of(cls: type) -> list[str]:
     return [name for name in names if name in slots] if _had_no_other_kind(cls) else []
 
 
-def _arrays_in(whole: object) -> list[Any]:
-    arrays = []
+def _taken_apart(whole: object) -> list[Any]:
+    file, arrays = io.BytesIO(), []
 
     class Pickler(pickle.Pickler):
         def persistent_id(self, part: object) -> Optional[int]:
@@ -81,5 +93,8 @@ def _arrays_in(whole: object) -> list[Any]:
             arrays.append(part)
             return len(arrays)
 
-    Pickler(io.BytesIO(), 5).dump(whole)
-    return arrays
+    try:
+        Pickler(file, 5).dump(whole)
+    except Exception:
+        return []
+    return [file.getvalue(), *arrays]

@@ -104,6 +104,10 @@ class _Record:
         stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
         for doubtful in filter(None, map(paths.to, now.doubtful() + stale)):
             writer.dump((doubtful, describe(doubtful) + TOO_LATE))
+        for way in map(paths.to, filter(objects.moves_unseen, before.of_kind(kinds.ITERATOR))):
+            if way and self.guard.names([key for how, key in way if how == "."][-1]):
+                self.guard.warn(describe(way) + NO_PLACE)
+                writer.dump((way, describe(way) + NO_PLACE))
         for path, old, new in differences(paths, now):
             if id(new.object) in spent.arrays:
                 continue

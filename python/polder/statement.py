@@ -7,13 +7,18 @@ import dis
 import functools
 import sys
 from types import CodeType, FrameType
-from typing import Callable, Iterator
+from typing import Any, Callable, Iterator
 
 _GOTOS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_ABSOLUTE"}
 _ENDS = {"RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"}
 _IDLE = {"NOP", "EXTENDED_ARG", "NOT_TAKEN", *_GOTOS}
 _DROPS = ("POP_TOP", "POP_ITER")
 _GATHERS = {"LIST_APPEND", "SET_ADD", "MAP_ADD"}
+
+
+def names_in(instruction: dis.Instruction) -> tuple[Any, ...]:
+    """From Python 3.13, one instruction may stand for two."""
+    return instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
 
 
 class Code:
@@ -61,7 +66,7 @@ class Code:
             if each.opname == "POP_TOP":
                 return "_"
             if each.opname.startswith(("STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF")):
-                names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+                names = names_in(each)
                 if others := [it for it in names[: each.opname.count("STORE")] if it not in own]:
                     return str(others[0])
                 if "LOAD" not in each.opname:
@@ -95,7 +100,7 @@ class Code:
         seen, open_ends = set(), [start]
         while open_ends:
             each = self.all[at := open_ends.pop()]
-            names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+            names = names_in(each)
             is_named = "_FAST" in each.opname and variable in names
             if is_named and "LOAD" in each.opname:
                 return True
@@ -171,6 +176,11 @@ class ForStatement:
         return [name for name in names if not self.code.may_read(name, self.end)]
 
     @functools.cached_property
+    def names(self) -> set[str]:
+        named = (self.code.all[at] for at in self.body if self.code.all[at].opname != "LOAD_CONST")
+        return {name for each in named for name in names_in(each)}
+
+    @functools.cached_property
     def yields(self) -> bool:
         return any(
             each.opname.startswith("YIELD") and self.holds(each.offset) for each in self.code.all
@@ -196,7 +206,7 @@ class ForStatement:
         at = pop
         while at > self.head and not self.code.is_jump(at):
             each, at = self.code.all[at], at - 1
-            names = each.argval if isinstance(each.argval, tuple) else (each.argval,)
+            names = names_in(each)
             stored = map(str, names[: each.opname.count("STORE_")])
             if any(name.startswith("_") and name != "_" for name in stored):
                 return False

@@ -20,8 +20,9 @@ def base_of(struct: Any) -> Any:
     """What it was taken from, if it lies in the memory of another object."""
     if struct._b_needsfree_ or struct._b_base_ is not None:
         return struct._b_base_
+    array = getattr(struct, "__keep", None)  # of `np.ctypeslib.as_ctypes`
     kept = struct._objects.values() if isinstance(struct._objects, dict) else [struct._objects]
-    return next((each.obj for each in kept if isinstance(each, memoryview)), None)
+    return next((each.obj for each in kept if isinstance(each, memoryview)), array)
 
 
 def parts_of(struct: Any) -> tuple[Any, ...]:

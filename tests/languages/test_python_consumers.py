@@ -71,6 +71,8 @@ def test_a_harmless_consumer_goes_on(stop_and_resume, use):
         ("y = levels()\nfor x in range(1001): next(y, 0)", "the place of the `for` around next()"),
         ("y = levels()\nx = next(y)\nfor z in y: pass", "which of several lines"),
         ("with superstep(): x = 1" + THEN_HOLD, "which of several lines"),
+        ("import re; y = re.finditer('.', 'abc')\nfor z in levels(2): next(y)" + THEN_HOLD, "`y`"),
+        ("y = os.scandir(np.__path__[0])\nfor z in levels(2): next(y)" + THEN_HOLD, "`y`"),
         ("y = np.ndindex(99, 99); next(y)\nfor z in levels(): x = next(y)", "`y"),
         (
             "import pandas; y = pandas.read_csv(io.StringIO('1\\n' * 9), chunksize=1)\n"

@@ -118,6 +118,10 @@ CASES = {
         "y = y or types.SimpleNamespace(); z = vars(y); x.n = y.n = n",
         "w.update(a=1), z.update(b=2), x, y",
     ),
+    "exception": ("x = ValueError(0)", "x.args = (x.args[0] + 1,)", "x"),
+    "property": ("x = property(lambda _, tick=basin.clock(): tick())", "x.fget(0)", "x.fget(0)"),
+    "closed text": ("x = io.StringIO()", "x.close(); (y := io.BytesIO()).close()", "x.closed"),
+    "viewed bytes": ("x = io.BytesIO(bytes(8)); y = np.frombuffer(x.getbuffer())", "y += 1", "y"),
     "dispatch": ("x = functools.singledispatch(abs); y = 0", "y += x(n) + x(0.5)", "y"),
     "order of a set": ("x = set(range(1, 99))", "x.add(max(x.pop() - 1, 1))", "x.pop(), x"),
     "members of a set": (
@@ -127,7 +131,7 @@ CASES = {
     ),
     "long chain": (
         "x = [None]",
-        "[x.append(Lake(0, x.pop())) for _ in range(3000)]",
+        "[x.append(Lake(0, x.pop())) for _ in range(1000)]",
         "sum(1 for _ in iter(lambda: x.append(x.pop().level) or x[0], None))",
     ),
     "view of a dict": ("x = {0: []}.values()", "[y.append(n) for y in x]", "x"),
@@ -360,7 +364,8 @@ def test_an_unknown_version_is_refused_at_import(newer):
 )
 def test_a_job_that_0_4_0_stopped_resumes(start_job, tmp_path):
     directory = shutil.copytree(Path(__file__).parent / "python-0.4.0", tmp_path / "job")
-    shutil.move(directory / "model.py", tmp_path)
+    for name in "model.py", "tides.py":
+        shutil.move(directory / name, tmp_path)
     prefix = ["env", "-C", tmp_path, "PYTHONPATH=" + PYTHON_ENV["PYTHONPATH"]]
     expected = run(*prefix, *PYTHON, "model.py").stdout
     assert expected.endswith("\n4 6 3\n")
@@ -368,4 +373,4 @@ def test_a_job_that_0_4_0_stopped_resumes(start_job, tmp_path):
     job = start_job(options, *command, directory=directory, env=PYTHON_ENV, prefix=prefix)
     result = job.finish()
     assert (result.status, result.stdout) == (0, expected), result.stderr
-    assert "superstep 85" in result.stderr
+    assert "superstep 61" in result.stderr

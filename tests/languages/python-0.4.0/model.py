@@ -101,6 +101,10 @@ with polder.Job() as job:
         change(old, step.number)
         new, own.count_of_days = make(), bump()
         file.read(2)
+        import tides
+
+        tides.tick()
+        heights = tides.Gauge.heights
     for epoch in job.supersteps(3):
         change(old, epoch.number)
         grid.advance(2, lambda cells: cells.write(level).fill(1))
@@ -111,4 +115,5 @@ with polder.Job() as job:
     for each in old, new:
         change(each, 7)
         job.print(show(each))
+    job.print(tides.now, heights is tides.Gauge.heights)
     job.print(bump(), file.tell(), own.count_of_days)

@@ -9,3 +9,6 @@
 **Fix:** The same bounds, also on what the short steps and the open edges give.
 
 **Test:** `BlowUp.DependsOnNoBoxAndNoVectorWidth`.
+
+The case that showed it crashed a machine once the status had reached 1,900 of 2,200 s. The status now moves once a period, and
+seldom shows that. With 1,400 s in its place, 0.4.0 failed in its second run, and the fixed model passed 10 of 10.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from local_cluster import run
+from local_cluster import run, wait_until
 from mpi_programs import CALM, build, inside, needs_image
 
 pytestmark = needs_image
@@ -36,6 +36,14 @@ def test_no_timing_shows_in_a_cancel(start_job, corners):
         start_job(THREE, corners, "cancels", env=env).finish() for env in ({}, {"SLOW": "1"})
     )
     assert len(fast.stdout.split()) == 40 and fast.stdout == slow.stdout
+
+
+def test_a_stop_ends_the_loops_of_pods(start_job, corners):
+    job = start_job(f"--shape 3x1 --local 1 {CALM}", corners, "slow_pods")
+    wait_until(lambda: "step 10." in job.stderr, "the pods' own loops")
+    job.launcher.terminate()
+    result = job.finish()
+    assert result.status == 75 and "step 399." not in result.stderr
 
 
 def test_a_pop_leaves_the_area_that_is_pushed_after_it(tmp_path):

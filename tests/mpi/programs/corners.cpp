@@ -127,11 +127,20 @@ void rare_types() {
 #endif
 }
 
+// In the shape 3x1, so each rank is a pod.
+void slow_pods() {
+  for (int step = 0; step < 400; ++step) {
+    usleep(50000);
+    send(0, rank, 0), receive(rank, 0);
+    if (rank == 0) std::fprintf(stderr, "step %d.\n", step);
+  }
+}
+
 }  // namespace
 
 int main(int count, char** words) {
   return run_case(
       count, words,
       {CASE(wildcards), CASE(cancels), CASE(sends_and_sleeps), CASE(polls_beside_a_send),
-       CASE(counts_and_statuses), CASE(absolute_addresses), CASE(rare_types)});
+       CASE(counts_and_statuses), CASE(absolute_addresses), CASE(rare_types), CASE(slow_pods)});
 }

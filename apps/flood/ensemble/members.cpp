@@ -5,6 +5,7 @@
 
 #include "input/mistakes.hpp"
 #include "input/refuse.hpp"
+#include "input/series_checks.hpp"
 #include "input/table_lines.hpp"
 #include "input/text.hpp"
 
@@ -47,6 +48,27 @@ std::string value_of(const std::string& cell, char separator) {
 bool is_for_people(const std::string& label) {
   static const std::regex words("(note|remark|comment|description)s?", std::regex::icase);
   return std::regex_match(label, words);
+}
+
+std::vector<std::size_t> columns_of_values(const Header& header) {
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < header.labels.size(); ++column) {
+    const std::string& label = header.labels[column];
+    if (lower_case(label) != "name" && !is_for_people(label)) columns.push_back(column);
+  }
+  return columns;
+}
+
+// "#2,1.4" may be the member #2, or the member 2 that is to be left out.
+void refuse_member_as_note(const TextLine& row, const Header& header) {
+  const std::vector<std::string> cells = cells_in(row.text, header.separator);
+  if (cells.size() < header.labels.size() || cells[0].starts_with("# ") ||
+      cells[0].starts_with("##"))
+    return;
+  refuse(
+      row.place,
+      R"("{:.60}" could name a member or begin a note. Take the # out of a name, or put a space after that of a note.)",
+      cells[0]);
 }
 
 Member member_in(const TextLine& row, const CutLine& line, const Header& header) {
@@ -107,10 +129,13 @@ std::vector<Member> read_members(const std::filesystem::path& table,
   Mistakes mistakes;
   std::vector<Member> members;
   std::set<std::string> names;
+  Table numbers{.separator = header.separator};
   for (const TextLine& row :
        records_of(std::span(lines).subspan(header.line + 1), header.separator)) {
     const CutLine line = cut(row.text, header.separator);
+    if (line.cells.empty()) mistakes.attempt([&] { refuse_member_as_note(row, header); });
     if (line.cells.empty() || line.cells == header.labels) continue;
+    numbers.rows.push_back({row.place, line.cells});
     mistakes.attempt([&] {
       Member& member = members.emplace_back(member_in(row, line, header));
       member.settings.insert(member.settings.begin(), common.begin(), common.end());
@@ -118,6 +143,7 @@ std::vector<Member> read_members(const std::filesystem::path& table,
         refuse(row.place, "there is already a member named \"{}\"", member.name);
     });
   }
+  mistakes.attempt([&] { refuse_thousands(numbers, columns_of_values(header)); });
   mistakes.refuse_if_any();
   if (members.empty()) refuse(table.string(), "add a row for each member below the labels");
   return members;

@@ -1,10 +1,12 @@
 #include "input/air_grids.hpp"
 
 #include "core/degrees.hpp"
+#include "input/air_words.hpp"
 #include "input/globe.hpp"
 #include "input/grid_stack.hpp"
 #include "input/pixel_finder.hpp"
 #include "input/refuse.hpp"
+#include "input/text.hpp"
 
 namespace flood {
 namespace {
@@ -18,29 +20,79 @@ double unit_of(const AirFile& file, const Quantity& quantity, const GDALMDArray&
          quantity.name, file.raster.stating(fmt::format("unit = {:?}", quantity.measure.unit)));
 }
 
-// Of CF's standard names, those that are easily taken for the quantity.
-void refuse_other_meaning(const std::string& path, const Quantity& quantity,
-                          const GDALMDArray& array) {
-  static const std::map<std::string, const Quantity*> meanings{{"eastward_wind", &kEastWind},
-                                                               {"x_wind", &kEastWind},
-                                                               {"grid_eastward_wind", &kEastWind},
-                                                               {"northward_wind", &kNorthWind},
-                                                               {"y_wind", &kNorthWind},
-                                                               {"grid_northward_wind", &kNorthWind},
-                                                               {"wind_speed", &kWindSpeed},
-                                                               {"wind_speed_of_gust", nullptr},
-                                                               {"wind_to_direction", nullptr},
-                                                               {"surface_air_pressure", nullptr}};
-  const auto found = meanings.find(attribute(array, "standard_name"));
-  if (found == meanings.end() || found->second == &quantity) return;
-  refuse(path, R"("{}" is the {}, but {} needs the {}. Name another variable.)", array.GetName(),
-         found->first, quantity.key, quantity.name);
+void refuse_other_meaning(const AirFile& file, const Quantity& quantity, const GDALMDArray& array) {
+  static const std::map<const Quantity*, std::vector<std::string>> standard_names{
+      {&kEastWind, {"eastward_wind", "x_wind", "grid_eastward_wind"}},
+      {&kNorthWind, {"northward_wind", "y_wind", "grid_northward_wind"}},
+      {&kWindSpeed, {"wind_speed"}},
+      {&kWindDirection, {"wind_from_direction"}},
+      {&kPressure,
+       {"air_pressure_at_mean_sea_level", "air_pressure_at_sea_level", "air_pressure"}}};
+  const std::vector<std::string>& known = standard_names.at(&quantity);
+  std::string name =
+      file.standard_name.empty() ? attribute(array, "standard_name") : file.standard_name;
+  if (std::ranges::count(known, name) > 0) return;
+  if (name.empty() || name == "unknown") {
+    name = attribute(array, "long_name");
+    if (!names_something_else(name, quantity)) name = array.GetName();
+    if (!names_something_else(name, quantity)) return;
+  }
+  refuse(
+      file.raster.path,
+      R"("{}" is the {:.80}, but {} needs the {}. Name another variable. Only if the file is mistaken, state {})",
+      array.GetName(), name, quantity.key, quantity.name,
+      file.raster.stating(fmt::format("standard_name = {:?}", known[0])));
 }
 
-bool follows_own_axes(const GDALMDArray& array) {
+// Where a wind is said to blow, unless that is at 10 m.
+std::string other_height(const AirFile& file, const LabelledArray& cube) {
+  if (file.height) return *file.height == 10 ? "" : fmt::format("{} m", *file.height);
+  static const std::regex vertical(
+      "(height|alt|depth|p?lev|isobaric|(air_)?pressure|model_level|hybrid|sigma|atmosphere_).*|z",
+      std::regex::icase);
+  std::string names = attribute(cube.array(), "coordinates");
+  for (const std::size_t other : cube.other_dimensions())
+    names += " " + cube.dimension(other).GetName();
+  for (const std::string_view name : split(names, " ")) {
+    const auto level = cube.variable(std::string(name));
+    if (!level || level->GetTotalElementsCount() != 1) continue;
+    const std::string standard = attribute(*level, "standard_name");
+    if (!level->GetAttribute("positive") && attribute(*level, "axis") != "Z" &&
+        !std::regex_match((standard.empty() ? level->GetName() : standard).substr(0, 60), vertical))
+      continue;
+    for (const double value : numbers_of(*level)) {
+      // A level of 0 stands for the surface.
+      const double size =
+          level->GetUnit().empty() ? 1 : unit_size(level->GetUnit(), kDistances).value_or(0);
+      if (value != 0 && std::abs(value * size - 10) > 0.5)
+        return fmt::format("{} = {} {:.20}", name, value, level->GetUnit());
+    }
+  }
+  const std::string kind = attribute(cube.array(), "GRIB_typeOfLevel");
+  return kind.starts_with("isobaric") || kind == "hybrid" ? "a level of the kind " + kind : "";
+}
+
+void refuse_other_height(const AirFile& file, const LabelledArray& cube) {
+  const std::string height = other_height(file, cube);
+  if (height.empty()) return;
+  refuse(
+      file.raster.path,
+      R"("{}" is the wind at {}, and not at 10 m. Name another variable. If the file is mistaken, or a factor makes up for it, state {})",
+      cube.array().GetName(), height, file.raster.stating("height = 10"));
+}
+
+bool follows_own_axes(const AirFile& file, const Quantity& quantity, const GDALMDArray& array) {
+  if (&quantity == &kPressure || &quantity == &kWindSpeed) return false;
   const std::string name = attribute(array, "standard_name");
-  return name == "x_wind" || name == "y_wind" || name.starts_with("grid_") ||
-         attribute(array, "GRIB_uvRelativeToGrid") == "1";
+  if (name == "x_wind" || name == "y_wind" || name.starts_with("grid_")) return true;
+  if (attribute(array, "GRIB_uvRelativeToGrid") != "1") return false;
+  const std::string unit = lower_case(file.unit.empty() ? array.GetUnit() : file.unit);
+  if (&quantity != &kWindDirection || !(unit.ends_with("true") || unit.ends_with('t'))) return true;
+  if (!file.unit.empty()) return false;
+  refuse(
+      file.raster.path,
+      R"("{}" is in "{}", but has GRIB_uvRelativeToGrid. If it counts from the grid's y, state {}. If from the true north, make that "degrees true".)",
+      array.GetName(), array.GetUnit(), file.raster.stating(R"(unit = "degrees")"));
 }
 
 // The two pixels along one axis from which a place gets its value.
@@ -66,10 +118,25 @@ class AirCube {
         stack_(file.raster, file.start, Raster::Holds::kNumbers, quantity.name),
         unit_(unit_of(file, quantity, stack_.array())),
         finder_(terrain, stack_.first()) {
-    refuse_other_meaning(file.raster.path, quantity, stack_.array());
+    refuse_other_meaning(file, quantity, stack_.array());
+    if (&quantity != &kPressure) refuse_other_height(file, stack_.cube());
   }
 
   const GridStack& stack() const { return stack_; }
+
+  bool follows_degrees() const { return finder_.follows_degrees(); }
+
+  // Its y lies a right angle to the left of the way in which its columns count.
+  GlobePlace axes(Index row, Index column) const {
+    const double here = finder_.place_of(row, column).column;
+    const double east = finder_.place_of(row, column + 1).column - here;
+    const double south = finder_.place_of(row + 1, column).column - here;
+    const double length = std::sqrt(east * east + south * south);
+    if (length == 0)
+      refuse(file_.raster.path,
+             "the terrain is too small to show how its axes lie. State its crs.");
+    return {0, static_cast<float>(south / length), static_cast<float>(east / length)};
+  }
 
   void require_cover(const Window& grid) const {
     for (const Edge edge : kEdges) {
@@ -157,7 +224,7 @@ class AirCube {
 }  // namespace
 
 AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Terrain& terrain,
-                        Fingerprint& fingerprint) {
+                        double from, double until, Fingerprint& fingerprint) {
   const auto cube = std::make_shared<const AirCube>(file, quantity, terrain);
   cube->require_cover(terrain.grid());
   cube->add_to(fingerprint);
@@ -166,7 +233,12 @@ AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Ter
   };
   const GridStack& stack = cube->stack();
   AirGrids grids{stack.axis().times, cube->pixel_size(terrain.grid()), read};
-  if ((&quantity == &kEastWind || &quantity == &kNorthWind) && follows_own_axes(stack.array())) {
+  // As for a series, times with no date are made by hand, and may have any gaps.
+  if (stack.axis().dated) refuse_gaps(file, grids.times, from, until);
+  if (!follows_own_axes(file, quantity, stack.array())) return grids;
+  if (cube->follows_degrees()) {
+    grids.axes = std::bind_front(&AirCube::axes, cube);
+  } else {
     // Axes with no coordinate system are the terrain's.
     Globe globe(terrain);
     if (const OGRSpatialReference axes = crs_of(stack.first());
@@ -176,6 +248,31 @@ AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Ter
     grids.axes = globe;
   }
   return grids;
+}
+
+// A forecast's steps may lengthen, so a gap has shorter intervals on both sides. At either end, it
+// is more than the threefold step from 1 hour to 3.
+void refuse_gaps(const AirFile& file, std::span<const double> times, double from, double until) {
+  constexpr double kHarmless = 3600;
+  if (file.is_uneven || times.size() < 3) return;
+  const std::size_t last = times.size() - 2;
+  const auto length = [&](std::size_t at) { return times[at + 1] - times[at]; };
+  std::vector<double> shortest_after(last + 1, HUGE_VAL);
+  for (std::size_t at = last; at > 0; --at)
+    shortest_after[at - 1] = std::min(shortest_after[at], length(at));
+  double shortest = HUGE_VAL;
+  for (std::size_t at = 0; at <= last; shortest = std::min(shortest, length(at++))) {
+    const double longest = at == 0      ? 3 * length(1)
+                           : at == last ? 3 * length(at - 1)
+                                        : kLongestInterval * std::max(shortest, shortest_after[at]);
+    if (length(at) <= std::max(longest, kHarmless) || times[at + 1] <= from || times[at] >= until)
+      continue;
+    refuse(file.raster.path,
+           "it has no grids between {} and {}. Add them. If the weather is to change evenly in "
+           "that time, state {}",
+           moment_text(times[at], file.start), moment_text(times[at + 1], file.start),
+           file.raster.stating(R"(spacing = "uneven")"));
+  }
 }
 
 void require_times(const AirFile& file, const AirGrids& grids, double from, double until) {

@@ -16,6 +16,20 @@ std::string without_amounts(const std::string& text) {
   return std::regex_replace(text.substr(0, 1000), amount, " ");
 }
 
+// As a unit begins with it: "10 " for the "10s deg" of a direction.
+std::string multiple_in(const std::string& text) {
+  static const std::map<std::string, std::string> multiples{{"10s", "10 "},
+                                                            {"10's", "10 "},
+                                                            {"tens", "10 "},
+                                                            {"tenths", "0.1 "},
+                                                            {"hundredths", "0.01 "}};
+  for (const std::string_view word : split(text, " _()[]")) {
+    if (const auto found = multiples.find(lower_case(word)); found != multiples.end())
+      return found->second;
+  }
+  return "";
+}
+
 // Gathers what a table states about one column's unit.
 class UnitReader {
  public:
@@ -46,15 +60,8 @@ class UnitReader {
   void take(const std::string& unit, const std::string& place) {
     const std::optional<double> size = unit_size(unit, measure_);
     if (!size) refuse_text(unit, place);
-    static const std::regex gallons("gal|gp[md]|mgd", std::regex::icase);
-    if (std::regex_search(unit.substr(0, 1000), gallons)) {
-      throw Doubt{
-          place,
-          fmt::format(
-              R"("{}" could be in US or imperial gallons. Imperial ones are "{:.6g} m3/s".)", unit,
-              *size * 1.20095),
-          key_, unit};
-    }
+    if (const std::string doubt = doubt_about(unit, measure_); !doubt.empty())
+      throw Doubt{place, doubt, key_, unit};
     if (size_ && !same_size(*size, *size_))
       throw Doubt{place, fmt::format(R"("{:.60}" contradicts the label's unit.)", unit), key_,
                   unit};
@@ -88,7 +95,7 @@ class UnitReader {
     if (size_) {
       doubt.example = stated_;
     } else if (!named.empty()) {
-      doubt.example = named.back().text;
+      doubt.example = multiple_in(text) + named.back().text;
     } else if (subject_ == Subject::kRain && !depths.empty() && depths.back().size < 0.03) {
       doubt.reason += " A depth needs the time in which it falls.";
       doubt.example = depths.back().text + "/15min";

@@ -9,6 +9,7 @@ namespace flood {
 struct CrestLine {
   MapPoints points;
   std::vector<double> crests;  // m at each point
+  std::string place;           // in its file
 };
 
 // Whether its crest is a series. Its line then stands as high as any can.

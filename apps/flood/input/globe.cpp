@@ -1,7 +1,10 @@
 #include "input/globe.hpp"
 
+#include <numbers>
+
 #include "core/degrees.hpp"
 #include "input/refuse.hpp"
+#include "input/units.hpp"
 
 namespace flood {
 namespace {
@@ -36,6 +39,11 @@ std::vector<double> Globe::y_in(const OGRSpatialReference& axes, double east, do
   if (const auto failure = reproject(points, ours, on_globe(axes.IsEmpty() ? degrees : axes))) {
     refuse(place, "the terrain's coordinates have no place on the globe in {}: {}. Check its crs.",
            ours.GetName(), *failure);
+  }
+  // France's older maps count in grads.
+  const double size = degrees.GetAngularUnits() * 180 / std::numbers::pi;
+  if (axes.IsEmpty() && !same_size(size, 1)) {
+    for (double& latitude : points.y) latitude *= size;
   }
   return points.y;
 }

@@ -1,5 +1,6 @@
 #include "input/grid_stack.hpp"
 
+#include "input/classic_netcdf.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -9,13 +10,13 @@ constexpr std::size_t kMostOpenGrids = 16;
 
 LabelledArray open_cube(const RasterFile& file, std::string_view what) {
   start_gdal();
-  if (!holds_labelled_arrays(file.path)) {
+  if (!holds_labelled_arrays(file.path) && !begins_as_netcdf(file.path)) {
     refuse(file.path,
            "this is neither netCDF nor Zarr. Grids of {} must be in one such file, with "
            "dimensions of time, y and x.",
            what);
   }
-  return LabelledArray(file);
+  return LabelledArray(file, true);
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ GridStack::GridStack(const RasterFile& file, std::optional<Instant> start, Raste
       holds_(holds),
       input_(file.path),
       cube_(open_cube(file, what)),
-      axis_(read_time_axis(cube_, file.path, start)),
+      axis_(read_time_axis(cube_, file, start)),
       first_(file, holds, cube_.band(axis_.dimension, 0)) {}
 
 std::vector<double> GridStack::read(Index index, const Window& window) const {

@@ -15,6 +15,7 @@ class GridStack {
   GridStack(const RasterFile& file, std::optional<Instant> start, Raster::Holds holds,
             std::string_view what);
 
+  const LabelledArray& cube() const { return cube_; }
   const GDALMDArray& array() const { return cube_.array(); }
   const TimeAxis& axis() const { return axis_; }
   const Raster& first() const { return first_; }  // all grids have its place and packing

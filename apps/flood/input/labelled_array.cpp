@@ -2,10 +2,11 @@
 
 #include <cmath>
 #include <filesystem>
-#include <numeric>
 #include <regex>
 
+#include "input/array_crs.hpp"
 #include "input/classic_netcdf.hpp"
+#include "input/member_axis.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
 #include "input/units.hpp"
@@ -14,7 +15,9 @@ namespace flood {
 namespace {
 
 namespace fs = std::filesystem;
-using Array = std::shared_ptr<GDALMDArray>;
+using Array = LabelledArray::Array;
+
+constexpr std::size_t kLongestDimension = 10'000'000;
 
 // Coordinates are often rounded. Floats may be out by more: they resolve half a metre of a
 // northing.
@@ -26,7 +29,7 @@ Array choose_array(const GDALGroup& group, const RasterFile& file, const std::st
       return array;
     }
   }
-  static const std::regex coordinates(R"(lat(itude)?|lon(gitude)?|.*_(bnds|bounds))");
+  static const std::regex coordinates(R"(lat(itude)?|lon(gitude)?|valid_time|.*_(bnds|bounds))");
   std::vector<std::string> grids = group.GetMDArrayNames();
   std::erase_if(grids, [&](const std::string& grid) {
     const Array array = group.OpenMDArray(grid);
@@ -62,7 +65,7 @@ struct Axis {
 
 Axis read_axis(const GDALDimension& dimension, const std::string& path) {
   const Array variable = dimension.GetIndexingVariable();
-  const std::vector<double> centres = variable ? numbers_of(*variable) : std::vector<double>();
+  std::vector<double> centres = variable ? numbers_of(*variable) : std::vector<double>();
   const std::size_t count = centres.size();
   if (count < 2 || count != dimension.GetSize()) {
     refuse(
@@ -70,6 +73,14 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         "it has no position or cell size. Give its dimension \"{}\" a variable of the same name, "
         "with the coordinates of at least two cells' centres.",
         dimension.GetName());
+  }
+  static const std::regex longitude("lon(gitude)? (deg.*)?|.* degrees?_?e.*", std::regex::icase);
+  const bool is_longitude = std::regex_match(
+      fmt::format("{:.20} {:.20}", dimension.GetName(), variable->GetUnit()), longitude);
+  // A cut from a grid of the globe may run from 350 over 0 to 10.
+  if (is_longitude && count > 2 && std::ranges::max(centres) - std::ranges::min(centres) < 360) {
+    for (std::size_t cell = 1; cell < count; ++cell)
+      centres[cell] += 360 * std::round((centres[cell - 1] - centres[cell]) / 360);
   }
   const double step = (centres.back() - centres.front()) / static_cast<double>(count - 1);
   const bool is_single = variable->GetDataType().GetNumericDataType() == GDT_Float32;
@@ -84,94 +95,7 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         "its coordinates \"{}\" are not evenly spaced, as at {}. Interpolate it to a regular grid.",
         dimension.GetName(), centres[cell]);
   }
-  static const std::regex longitude("lon(gitude)? (deg.*)?|.* degrees?_?e.*", std::regex::icase);
-  const bool is_longitude = std::regex_match(
-      fmt::format("{:.20} {:.20}", dimension.GetName(), variable->GetUnit()), longitude);
   return {centres.front() - step / 2, step, is_longitude ? "degrees_east" : variable->GetUnit()};
-}
-
-double number_of(const GDALMDArray& mapping, const char* name) {
-  const auto found = mapping.GetAttribute(name);
-  return found ? found->ReadAsDouble() : 0;
-}
-
-// Of a weather model, whose pole lies elsewhere. GDAL's arrays do not know it.
-OGRSpatialReference rotated_globe(const GDALMDArray& mapping, const std::string& path) {
-  OGRSpatialReference crs = parse_crs("EPSG:4326", path);
-  crs.SetDerivedGeogCRSWithPoleRotationNetCDFCFConvention(
-      "Rotated pole", number_of(mapping, "grid_north_pole_latitude"),
-      number_of(mapping, "grid_north_pole_longitude"),
-      number_of(mapping, "north_pole_grid_longitude"));
-  return crs;
-}
-
-// CF gives a false origin in the unit of the axes, and GDAL takes it for metres. So do some files,
-// whose origin would otherwise lie off the Earth.
-OGRSpatialReference with_false_origin(OGRSpatialReference crs, const GDALMDArray& mapping,
-                                      const std::string& axis_unit) {
-  constexpr double kFarthestOrigin = 2e7;
-  const double size = unit_size(axis_unit, kDistances).value_or(1);
-  const double east = number_of(mapping, SRS_PP_FALSE_EASTING);
-  const double north = number_of(mapping, SRS_PP_FALSE_NORTHING);
-  if (size == 1 || !crs.IsProjected() || (east == 0 && north == 0)) return crs;
-  const double metres = std::hypot(east, north) * size > kFarthestOrigin ? 1 : size;
-  crs.SetNormProjParm(SRS_PP_FALSE_EASTING, east * metres);
-  crs.SetNormProjParm(SRS_PP_FALSE_NORTHING, north * metres);
-  return crs;
-}
-
-// GDAL knows its own attribute, and netCDF's projections. The rest are rioxarray's and the radars'.
-OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
-                             const RasterFile& file, const std::string& axis_unit) {
-  const std::string named = attribute(array, "grid_mapping");
-  for (const std::string& name : {named, std::string("spatial_ref"), std::string("crs")}) {
-    const Array holder = name.empty() ? nullptr : group.OpenMDArray(name);
-    if (!holder) continue;
-    for (const char* key : {"crs_wkt", "spatial_ref"}) {
-      const std::string text = attribute(*holder, key);
-      if (!text.empty()) return parse_crs(text, file.path);
-    }
-  }
-  const Array mapping = named.empty() ? nullptr : group.OpenMDArray(named);
-  if (const auto crs = array.GetSpatialRef())
-    return mapping ? with_false_origin(*crs, *mapping, axis_unit) : *crs;
-  for (const std::string& text : {attribute(array, "crs"), attribute(group, "crs")}) {
-    if (!text.empty()) return parse_crs(text, file.path);
-  }
-  if (!mapping || file.map_unit) return OGRSpatialReference();
-  const std::string kind = attribute(*mapping, "grid_mapping_name");
-  if (kind == "latitude_longitude") return parse_crs("EPSG:4326", file.path);
-  if (kind == "rotated_latitude_longitude") return rotated_globe(*mapping, file.path);
-  for (const auto& other : mapping->GetAttributes()) {
-    const std::string text = attribute(*mapping, other->GetName().c_str());
-    if (text.starts_with("+proj=")) return parse_crs(text, file.path);
-  }
-  refuse(file.path,
-         "its grid mapping \"{}\" has no crs_wkt. State its coordinate system, by a code or as "
-         "\"+proj=...\": {}",
-         named, file.stating(R"(crs = "EPSG:CODE")"));
-}
-
-bool counts_members(const GDALDimension& dimension) {
-  static const std::regex names("reali[sz]ation|number|(ens(emble)?_?)?(member|mem)?s?",
-                                std::regex::icase);
-  const Array variable = dimension.GetIndexingVariable();
-  return std::regex_match(dimension.GetName(), names) ||
-         (variable && attribute(*variable, "standard_name") == "realization");
-}
-
-// Members that the file does not number count from 0.
-Index place_of_member(const GDALDimension& dimension, const RasterFile& file) {
-  const Array variable = dimension.GetIndexingVariable();
-  std::vector<double> numbers(dimension.GetSize());
-  std::iota(numbers.begin(), numbers.end(), 0);
-  if (variable && variable->GetDataType().GetClass() == GEDTC_NUMERIC)
-    numbers = numbers_of(*variable);
-  if (std::ranges::count(numbers, *file.member) != 1) {
-    refuse(file.path, "it has no one member {}. Its members are {:.300}.", *file.member,
-           fmt::to_string(fmt::join(numbers, ", ")));
-  }
-  return std::ranges::find(numbers, *file.member) - numbers.begin();
 }
 
 void refuse_zarr_3(const fs::path& store) {
@@ -190,7 +114,7 @@ bool holds_labelled_arrays(const std::string& path) {
   return GDALIdentifyDriverEx(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) != nullptr;
 }
 
-LabelledArray::LabelledArray(const RasterFile& file)
+LabelledArray::LabelledArray(const RasterFile& file, bool is_weather)
     : path_(file.path),
       with_member_(file.stating("member = 1")),
       store_((fs::absolute(file.path) / "").lexically_normal().parent_path()) {
@@ -200,13 +124,26 @@ LabelledArray::LabelledArray(const RasterFile& file)
     name = store_.filename();
     store_ = store_.parent_path();
   }
-  const GdalErrors errors;
-  const GDALDatasetUniquePtr container(
-      GDALDataset::Open(store_.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
-  group_ = container ? container->GetRootGroup() : nullptr;
-  if (!group_) refuse(path_, "cannot read this as a raster: {}", errors.first());
   refuse_if_cut_short(store_);
-  array_ = choose_array(*group_, file, name);
+  const GdalErrors errors;
+  // By its name alone, GDAL may take netCDF 4 for plain HDF5.
+  const std::string source =
+      (holds_labelled_arrays(store_) || fs::is_directory(store_) ? "" : "NETCDF:") +
+      store_.string();
+  const GDALDatasetUniquePtr container(
+      GDALDataset::Open(source.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
+  groups_ = {container ? container->GetRootGroup() : nullptr};
+  if (!groups_[0]) refuse(path_, "cannot read this as a raster: {}", errors.first());
+  array_ = choose_array(*groups_[0], file, name);
+  for (const fs::path& part : fs::path(name).relative_path().parent_path()) {
+    if (const auto inner = groups_[0]->OpenGroup(part)) groups_.insert(groups_.begin(), inner);
+  }
+  for (const auto& along : array_->GetDimensions()) {
+    if (along->GetSize() <= kLongestDimension) continue;
+    refuse(path_,
+           "its dimension \"{}\" has {} places, and may have {}. Cut out what the run needs.",
+           along->GetName(), along->GetSize(), kLongestDimension);
+  }
 
   const auto x =
       find_axis(*array_, GDAL_DIM_TYPE_HORIZONTAL_X, "x.?|x_.*|r?lon(gitude)?|e(ast(ing)?s?)?");
@@ -219,15 +156,10 @@ LabelledArray::LabelledArray(const RasterFile& file)
   }
   x_ = *x;
   y_ = *y;
-  const Axis east = read_axis(*array_->GetDimensions()[x_], path_);
-  const Axis north = read_axis(*array_->GetDimensions()[y_], path_);
-  transform_ = {east.edge, east.step, 0, north.edge, 0, north.step};
-  axis_unit_ = east.unit;
-  crs_ =
-      file.crs.empty() ? find_crs(*group_, *array_, file, axis_unit_) : parse_crs(file.crs, path_);
-  if (!file.member) return;
+  place(file, is_weather);
+  if (file.member.empty()) return;
   for (const std::size_t other : other_dimensions()) {
-    if (counts_members(*array_->GetDimensions()[other])) members_ = other;
+    if (counts_members(*this, other)) members_ = other;
   }
   if (!members_) {
     refuse(path_,
@@ -235,7 +167,80 @@ LabelledArray::LabelledArray(const RasterFile& file)
            "out of the scenario.",
            array_->GetName());
   }
-  member_ = place_of_member(*array_->GetDimensions()[*members_], file);
+  member_ = place_of_member(*this, *members_, file);
+}
+
+void LabelledArray::place(const RasterFile& file, bool is_weather) {
+  if (is_weather && file.crs.empty())
+    degrees_ = {of_each_pixel("lon(gitude)?", 'e'), of_each_pixel("lat(itude)?", 'n')};
+  if (!degrees_[0] || !degrees_[1]) degrees_ = {};
+  if (degrees_[0] && !dimension(x_).GetIndexingVariable()) {
+    transform_ = {0, 1, 0, 0, 0, 1};
+    unknown_system_ = "only longitudes and latitudes place its pixels";
+    return;
+  }
+  const Axis east = read_axis(dimension(x_), path_);
+  const Axis north = read_axis(dimension(y_), path_);
+  transform_ = {east.edge, east.step, 0, north.edge, 0, north.step};
+  axis_unit_ = east.unit;
+  crs_ = file.crs.empty() ? find_crs(*this, file, axis_unit_) : parse_crs(file.crs, path_);
+  if (!crs_.IsEmpty()) degrees_ = {};
+  if (is_weather && crs_.IsEmpty()) unknown_system_ = sign_of_system(*this);
+}
+
+Array LabelledArray::of_each_pixel(const char* name, char towards) const {
+  const std::regex says(fmt::format("{}|degrees?_?{}.*", name, towards), std::regex::icase);
+  for (const Array& other : variables()) {
+    const auto& along = other->GetDimensions();
+    const auto is_said = [&](const std::string& text) {
+      return std::regex_match(text.substr(0, 20), says);
+    };
+    if (along.size() != 2 || std::ranges::none_of(std::array{other->GetName(), other->GetUnit(),
+                                                             attribute(*other, "standard_name")},
+                                                  is_said))
+      continue;
+    const auto runs = [&](std::size_t first, std::size_t second) {
+      return along[0]->GetName() == dimension(first).GetName() &&
+             along[1]->GetName() == dimension(second).GetName();
+    };
+    if (runs(y_, x_)) return other;
+    if (runs(x_, y_)) return other->Transpose({1, 0});
+  }
+  return nullptr;
+}
+
+std::vector<const GDALIHasAttribute*> LabelledArray::describers() const {
+  std::vector<const GDALIHasAttribute*> all{array_.get()};
+  for (const auto& group : groups_) all.push_back(group.get());
+  return all;
+}
+
+Array LabelledArray::variable(const std::string& name) const {
+  for (const auto& group : groups_) {
+    if (Array found = name.empty() ? nullptr : group->OpenMDArray(name)) return found;
+  }
+  return nullptr;
+}
+
+std::vector<Array> LabelledArray::variables() const {
+  const std::array<const char*, 2> also_scalars{"SHOW_ALL=YES", nullptr};
+  std::vector<Array> all;
+  for (const auto& group : groups_) {
+    for (const std::string& name : group->GetMDArrayNames(also_scalars.data())) {
+      const bool is_hidden = std::ranges::count(all, name, &GDALMDArray::GetName) > 0;
+      if (const Array one = is_hidden ? nullptr : group->OpenMDArray(name)) all.push_back(one);
+    }
+  }
+  return all;
+}
+
+std::vector<Array> LabelledArray::variables_along(std::size_t number) const {
+  std::vector<Array> all = variables();
+  std::erase_if(all, [&, &along = dimension(number)](const Array& one) {
+    return one->GetTotalElementsCount() != along.GetSize() ||
+           std::ranges::count(one->GetDimensions(), along.GetName(), &GDALDimension::GetName) == 0;
+  });
+  return all;
 }
 
 std::vector<std::size_t> LabelledArray::other_dimensions() const {
@@ -254,8 +259,8 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
     const GDALDimension& along = *array_->GetDimensions()[other];
     if (other != dimension && along.GetSize() != 1) {
       refuse(path_, "it has {} grids along \"{}\". {}", along.GetSize(), along.GetName(),
-             dimension && counts_members(along) ? "Choose one, as in " + with_member_
-                                                : "Extract one.");
+             dimension && counts_members(*this, other) ? "Choose one, as in " + with_member_
+                                                       : "Extract one.");
     }
     place[other] = other == dimension ? index : 0;
     slices[other] = std::to_string(place[other]);
@@ -271,7 +276,7 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
     return dataset;
   };
   StoredBand band{.dataset = grid_of(array_),
-                  .valid = ValidValues(*array_),
+                  .valid = ValidValues(*array_, !fs::is_directory(store_)),
                   .transform = transform_,
                   .crs = crs_,
                   .axis_unit = axis_unit_,
@@ -279,6 +284,8 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                   .array_name = array_->GetName(),
                   .transposed = x_ < y_,
                   .index = index,
+                  .degrees = degrees_,
+                  .unknown_system = unknown_system_,
                   .turn = turn_};
   if (fs::is_directory(store_)) {
     const bool is_array = fs::exists(store_ / ".zarray");
@@ -294,15 +301,19 @@ std::string attribute(const GDALIHasAttribute& owner, const char* name) {
   return text != nullptr ? text : "";
 }
 
-std::vector<double> numbers_of(const GDALMDArray& array) {
+bool read_whole(const GDALMDArray& array, const GDALExtendedDataType& type, void* values) {
   std::vector<std::size_t> counts;
   for (const auto& dimension : array.GetDimensions()) counts.push_back(dimension->GetSize());
   const std::vector<GUInt64> first(counts.size());
+  return array.Read(first.data(), counts.data(), nullptr, nullptr, type, values);
+}
+
+std::vector<double> numbers_of(const GDALMDArray& array) {
+  if (array.GetTotalElementsCount() > 3 * kLongestDimension) return {};
   std::vector<double> numbers(array.GetTotalElementsCount());
-  if (numbers.empty() || !array.Read(first.data(), counts.data(), nullptr, nullptr,
-                                     GDALExtendedDataType::Create(GDT_Float64), numbers.data())) {
+  if (numbers.empty() ||
+      !read_whole(array, GDALExtendedDataType::Create(GDT_Float64), numbers.data()))
     return {};
-  }
   const ValidValues valid(array);
   if (valid.scale() == 1 && valid.offset() == 0) return numbers;
   for (double& number : numbers) number = valid.stored(number) * valid.scale() + valid.offset();

@@ -13,11 +13,23 @@ bool holds_labelled_arrays(const std::string& path);
 // grid.
 class LabelledArray {
  public:
-  // Throws InputError, as all else does.
-  explicit LabelledArray(const RasterFile& file);
+  using Array = std::shared_ptr<GDALMDArray>;
 
-  const GDALGroup& group() const { return *group_; }
+  // Throws InputError, as all else does. Weather has pixels and a map of its own.
+  explicit LabelledArray(const RasterFile& file, bool is_weather = false);
+
   const GDALMDArray& array() const { return *array_; }
+  const GDALDimension& dimension(std::size_t number) const {
+    return *array_->GetDimensions()[number];
+  }
+
+  // The array and the groups around it, whose attributes may speak of it.
+  std::vector<const GDALIHasAttribute*> describers() const;
+
+  // Of those groups. The innermost of a name counts.
+  Array variable(const std::string& name) const;  // null if there is none
+  std::vector<Array> variables() const;
+  std::vector<Array> variables_along(std::size_t number) const;  // a value for each of its places
 
   // The dimensions besides those of a grid, and that of a stated member.
   std::vector<std::size_t> other_dimensions() const;
@@ -26,11 +38,14 @@ class LabelledArray {
   StoredBand band(std::optional<std::size_t> dimension = {}, Index index = 0) const;
 
  private:
+  void place(const RasterFile& file, bool is_weather);
+  Array of_each_pixel(const char* name, char towards) const;
+
   std::string path_;
   std::string with_member_;  // the scenario's line for the file, as it would choose one
   std::filesystem::path store_;
-  std::shared_ptr<GDALGroup> group_;
-  std::shared_ptr<GDALMDArray> array_;
+  std::vector<std::shared_ptr<GDALGroup>> groups_;  // from the array's own to the root
+  Array array_;
   std::size_t x_ = 0;
   std::size_t y_ = 0;
   std::optional<std::size_t> members_;  // that dimension
@@ -38,11 +53,16 @@ class LabelledArray {
   std::array<double, 6> transform_{};
   std::string axis_unit_;
   OGRSpatialReference crs_;
+  std::array<Array, 2> degrees_;
+  std::string unknown_system_;
   std::shared_ptr<std::mutex> turn_ = std::make_shared<std::mutex>();
 };
 
 // Empty if there is none.
 std::string attribute(const GDALIHasAttribute& owner, const char* name);
+
+// Returns whether it could.
+bool read_whole(const GDALMDArray& array, const GDALExtendedDataType& type, void* values);
 
 // All of a small array, unpacked. Empty if it cannot be read.
 std::vector<double> numbers_of(const GDALMDArray& array);

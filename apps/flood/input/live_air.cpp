@@ -52,6 +52,13 @@ class LiveAir : public std::enable_shared_from_this<LiveAir> {
     for (const double number : numbers) require_same_axes(numbers[0], number);
     AirGrids all = laid_over_each_other(versions);
     require_times(file_, all, start_time_, duration);
+    std::ranges::sort(versions, {}, [](const AirGrids& one) { return one.times.front(); });
+    double reached = start_time_;
+    for (const AirGrids& version : versions) {
+      const double next = std::min(version.times.front(), duration);
+      if (reached < next) refuse_gaps(file_, all.times, reached, next);
+      reached = std::max(reached, version.times.back());
+    }
     return all;
   }
 
@@ -108,7 +115,7 @@ class LiveAir : public std::enable_shared_from_this<LiveAir> {
     AirFile copy = file_;
     copy.raster = live_.copy_of(version);
     Fingerprint fingerprint;
-    AirGrids grids = open_air_grids(copy, quantity_, terrain_, fingerprint);
+    AirGrids grids = open_air_grids(copy, quantity_, terrain_, start_time_, HUGE_VAL, fingerprint);
     LiveFile::agree_on(copy.raster, fingerprint);
     return grids;
   }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <regex>
 
+#include "input/classic_netcdf.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -44,7 +45,9 @@ RasterFile stated_raster(const Section& stated, std::string_view key, bool may_b
                   .variable = text_or(stated, "variable"),
                   .crs = text_or(stated, "crs")};
   if (stated.has("nodata")) file.nodata = stated.numbers("nodata");
-  if (stated.has("member")) file.member = stated.number("member");
+  file.member = stated.has_number("member") ? fmt::to_string(stated.number("member"))
+                                            : text_or(stated, "member");
+  file.time_unit = text_or(stated, "time_unit");
   return file;
 }
 
@@ -121,7 +124,7 @@ bool names_grids(const Section& section, std::string_view key) {
   const std::filesystem::path path = section.named_file(key);
   std::error_code error;
   return std::filesystem::is_directory(path, error) ||
-         std::regex_match(path.extension().string(), endings);
+         std::regex_match(path.extension().string(), endings) || begins_as_netcdf(path);
 }
 
 RainFile rain_file(const Section& section, const Section& scenario) {
@@ -130,8 +133,9 @@ RainFile rain_file(const Section& section, const Section& scenario) {
             .start = start_of(scenario),
             .adjustment = Adjustment::of(section)};
   }
-  const Section stated = section.table("rate", {"file", "variable", "nodata", "crs", "unit",
-                                                "period", "gaps", "spacing", "live", "member"});
+  const Section stated =
+      section.table("rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps",
+                             "spacing", "live", "member", "time_unit"});
   const bool is_live = stated.flag("live", false);
   RainFile file{stated_raster(stated, "rate", is_live), start_of(scenario),
                 text_or(stated, "unit")};
@@ -148,11 +152,15 @@ RainFile rain_file(const Section& section, const Section& scenario) {
 
 AirFile air_file(const Section& section, std::string_view key) {
   if (!section.has_table(key)) return {raster_file(section, key, Raster::Holds::kNumbers)};
-  const Section stated = section.table(key, {"file", "variable", "crs", "unit", "member", "live"});
+  const Section stated = section.table(key, {"file", "variable", "crs", "unit", "member", "live",
+                                             "time_unit", "spacing", "standard_name", "height"});
   const bool is_live = stated.flag("live", false);
   return {.raster = stated_raster(stated, key, is_live),
           .unit = text_or(stated, "unit"),
-          .is_live = is_live};
+          .is_live = is_live,
+          .is_uneven = stated.has("spacing") && stated.choice("spacing", {"even", "uneven"}) == 1,
+          .standard_name = text_or(stated, "standard_name"),
+          .height = stated.has("height") ? std::optional(stated.number("height")) : std::nullopt};
 }
 
 RasterFile line_file(const Section& section) {

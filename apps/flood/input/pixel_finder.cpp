@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "input/geolocation.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
 #include "input/units.hpp"
@@ -39,6 +40,38 @@ bool convert(const Terrain& terrain, const Raster& raster, MapPoints& points) {
   return true;
 }
 
+// A raster with no system lies on the terrain's map, as `points` do, only if it says nothing else.
+// Returns whether its longitudes and latitudes have moved them.
+bool follow_degrees(const Terrain& terrain, const Raster& raster, MapPoints located,
+                    MapPoints& points) {
+  constexpr double kShiftOfDatum = 300;  // m
+  const RasterFile& file = raster.file();
+  const StoredBand& band = raster.band();
+  if (!band.degrees[0]) {
+    if (band.unknown_system.empty() || !crs_of(raster).IsEmpty()) return false;
+    if (crs_of(terrain, OGRSpatialReference(), file.path).IsEmpty()) return false;
+    refuse(file.path, R"({}. State its coordinate system, by a code or as "+proj=...": {})",
+           band.unknown_system, file.stating(R"(crs = "EPSG:CODE")"));
+  }
+  const OGRSpatialReference globe = on_globe(parse_crs("EPSG:4326", file.path));
+  const bool has_axes = band.degrees[0]->GetDimensions()[1]->GetIndexingVariable() != nullptr;
+  const OGRSpatialReference ours =
+      crs_of(terrain, has_axes ? OGRSpatialReference() : globe, file.path);
+  if (ours.IsEmpty()) return false;
+  if (const auto failure = reproject(located, ours, globe))
+    refuse(file.path, "the terrain has no place on the globe: {}", *failure);
+  locate_among_pixels(raster, located);
+  const double metres =
+      crs_of(raster).IsGeographic()
+          ? 1e5
+          : unit_size(band.axis_unit, kDistances).value_or(terrain.placement().metres_per_unit);
+  if (has_axes &&
+      std::hypot(located.x[0] - points.x[0], located.y[0] - points.y[0]) * metres < kShiftOfDatum)
+    return false;
+  points = std::move(located);
+  return true;
+}
+
 }  // namespace
 
 // GDAL calls the axes of any netCDF without a coordinate system degrees, so they must also fit.
@@ -56,9 +89,11 @@ PixelFinder::PixelFinder(const Terrain& terrain, const Raster& raster) : lattice
   const Window grid = terrain.grid();
   MapPoints points = lattice_.centres(terrain.placement());
   const bool took_proj = convert(terrain, raster, points);
+  follows_degrees_ = follow_degrees(terrain, raster, lattice_.centres(terrain.placement()), points);
   const auto settled = [&](double pixels) {
     pixels = std::clamp(pixels, -1e9, 1e9);
-    return took_proj ? std::round(pixels * kPartsOfPixel) / kPartsOfPixel : pixels;
+    return took_proj || follows_degrees_ ? std::round(pixels * kPartsOfPixel) / kPartsOfPixel
+                                         : pixels;
   };
   const Placement& map = raster.placement();
   for (const double x : points.x) columns_.push_back(settled(map.column(x)));

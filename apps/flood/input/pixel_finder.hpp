@@ -20,12 +20,16 @@ class PixelFinder {
   // After so many, a raster of the whole globe begins again. Else 0.
   Index columns_around_globe() const { return columns_around_globe_; }
 
+  // Whether its pixels' longitudes and latitudes place the raster, and no coordinate system.
+  bool follows_degrees() const { return follows_degrees_; }
+
   void add_to(Fingerprint& fingerprint) const;
 
  private:
   CellLattice lattice_;
   std::vector<double> rows_;  // of the raster, at each of its nodes
   std::vector<double> columns_;
+  bool follows_degrees_ = false;
   Index columns_around_globe_ = 0;  // if the raster has them all
 };
 

@@ -10,9 +10,6 @@ namespace {
 using Period = RainFile::Period;
 using Periods = std::vector<RainPeriod>;
 
-// Of the usual interval. A radar's times waver by less, and a missing grid makes it 2.
-constexpr double kLongestInterval = 1.5;
-
 Periods from_bounds(const TimeAxis& axis) {
   Periods periods;
   for (Index grid = 0; grid < std::ssize(axis.bounds); ++grid) {

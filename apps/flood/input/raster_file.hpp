@@ -21,7 +21,8 @@ struct RasterFile {
   std::string as_written;                         // the path, relative to the scenario
   std::map<std::string, std::string> statements;  // all of the below, as TOML
   std::string variable;
-  std::optional<double> member;  // of an ensemble, as the file numbers them
+  std::string member;     // of an ensemble, as the file numbers or labels them
+  std::string time_unit;  // of the dimension of times
   std::string crs;
   std::optional<double> map_unit;  // sizes in metres
   std::optional<double> unit;      // or for a rate, in mm/h
@@ -43,6 +44,10 @@ struct StoredBand {
   std::string array_name;                 // empty unless it is netCDF or Zarr
   bool transposed = false;                // the array, but not the dataset, has x before y
   Index index = 0;                        // among the array's grids
+  // Of grids with no `crs`: each pixel's longitude and latitude, and words on a system that is not
+  // understood, if the file has them.
+  std::array<std::shared_ptr<GDALMDArray>, 2> degrees;
+  std::string unknown_system;
   std::optional<ZarrChunks> chunks;
   std::optional<WideVrt> wide;  // if set, the dataset has none of its tiles
   // Only one thread at a time may use the dataset, or any of an array's grids.

@@ -19,7 +19,7 @@ std::optional<double> unit_of(const std::string& label, const char* name, const 
                               const TextLine& line) {
   const std::regex form(fmt::format(R"(\s*{}\s*([(\[](.+)[)\]])?\s*)", name), std::regex::icase);
   std::smatch parts;
-  if (!std::regex_match(label, parts, form)) {
+  if (label.size() > 200 || !std::regex_match(label, parts, form)) {
     refuse(line.place,
            "\"{:.60}\" is neither a number nor the label \"{}\". A rating's header is such as "
            "\"{}\", and its levels count from the terrain's datum.",
@@ -28,6 +28,8 @@ std::optional<double> unit_of(const std::string& label, const char* name, const 
   if (!parts[2].matched) return std::nullopt;
   const std::optional<double> size = unit_size(parts.str(2), measure);
   if (!size) refuse(line.place, "\"{}\" is no known unit of {}", parts.str(2), name);
+  if (const std::string doubt = doubt_about(parts.str(2), measure); !doubt.empty())
+    refuse(line.place, "{} Convert the rows to \"{}\", and label them so.", doubt, kExample);
   return size;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <set>
 #include <sstream>
 
@@ -35,6 +36,8 @@ toml::table parse(const std::filesystem::path& file) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(file, error))
     refuse(file.string(), "no such scenario file");
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) refuse_deep_keys(line, file.string());
   try {
     return toml::parse_file(file.string());
   } catch (const toml::parse_error& mistake) {
@@ -99,7 +102,8 @@ class Reader {
   const Terrain& terrain() { return Mistakes::given(terrain_); }
   FeedReader& feeds() { return Mistakes::given(feeds_); }
   SurgeSections& surge() {
-    return surge_ ? *surge_ : surge_.emplace(top_, terrain(), feeds(), fingerprint_, scenario_);
+    return surge_ ? *surge_
+                  : surge_.emplace(top_, terrain(), feeds(), fingerprint_, statements_, scenario_);
   }
 
   void read_top(const std::filesystem::path& record) {
@@ -171,6 +175,7 @@ class Reader {
       each(kind, {"points", "file", "crest", "coefficient", "name"}, [&](const Section& section) {
         Levee& levee =
             problem_.levees.emplace_back(read_levee(section, terrain(), feeds(), fingerprint_));
+        if (section.has("file")) statements_.add_harmless(line_file(section), "unit");
         levee.name = structure_name(section, kind);
         of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
       });

@@ -31,9 +31,13 @@ bool suits_thousands(const Table& table, std::size_t column) {
          (table.separator == ',' ? 1 : 0);
 }
 
+bool rises_from_nothing(const Quantity& quantity) {
+  return &quantity == &kDischarge || &quantity == &kRainRate;
+}
+
 // Whether a run of equal marks, from `first` to before `end`, stands out from the rows beside it.
 bool is_spike(const std::vector<double>& values, std::size_t first, std::size_t end,
-              bool is_level) {
+              const Quantity& quantity) {
   std::vector<double> beside;
   if (first > 0) beside.push_back(values[first - 1]);
   if (end < values.size()) beside.push_back(values[end]);
@@ -41,13 +45,15 @@ bool is_spike(const std::vector<double>& values, std::size_t first, std::size_t 
   const auto [least, most] = std::ranges::minmax(beside);
   const double mark = values[first];
   // A design flood may well peak at 99 or 255 between two small values.
-  if (!is_level) return mark >= 999 && mark > 3 * most;
+  if (rises_from_nothing(quantity)) return mark >= 999 && mark > 3 * most;
   double greatest_step = 0.4;
   for (std::size_t row = 1; row < values.size(); ++row) {
     if (values[row] == mark || values[row - 1] == mark) continue;
     greatest_step = std::max(greatest_step, std::abs(values[row] - values[row - 1]));
   }
-  return std::max(mark - most, least - mark) > 5 * greatest_step;
+  // 99 knots are not far above a storm.
+  const double steps = quantity.subject == Subject::kWind ? 1.5 : 5;
+  return std::max(mark - most, least - mark) > steps * greatest_step;
 }
 
 bool is_number(const std::string& cell) { return parse_number(cell).has_value(); }
@@ -126,21 +132,21 @@ std::optional<std::vector<double>> rising_numbers(const Table& table, std::size_
 // "1,250" is 1250 to some and 1.25 to others, and so is "1.250" among semicolons or large whole
 // numbers. Such a number is taken only if another in the file shows that its mark is the decimal
 // one.
-void refuse_thousands(const Table& table, std::size_t column) {
-  std::vector columns{column};
-  if (!table.dated) columns.push_back(table.time_column);
+void refuse_thousands(const Table& table, const std::vector<std::size_t>& columns) {
   const auto is_decimal_mark = [&](char mark) {
     return std::ranges::any_of(table.rows, [&](const Row& row) {
       return std::ranges::any_of(columns, [&](std::size_t each) {
-        return row.cell(each).find(mark) != std::string::npos && !is_grouped(row.cell(each));
+        const std::string& cell = row.cell(each);
+        return cell.find(mark) != std::string::npos && is_number(cell) && !is_grouped(cell);
       });
     });
   };
   const bool comma_is_safe = is_decimal_mark(',');
-  const bool point_is_safe = is_decimal_mark('.') || (table.separator != ';' && !comma_is_safe &&
-                                                      !suits_thousands(table, column));
-  for (const Row& row : table.rows) {
-    for (const std::size_t each : columns) {
+  const bool has_decimal_point = is_decimal_mark('.');
+  for (const std::size_t each : columns) {
+    const bool point_is_safe = has_decimal_point || (table.separator != ';' && !comma_is_safe &&
+                                                     !suits_thousands(table, each));
+    for (const Row& row : table.rows) {
       const std::string& cell = row.cell(each);
       const bool safe = cell.find(',') != std::string::npos ? comma_is_safe : point_is_safe;
       if (safe || !is_grouped(cell)) continue;
@@ -156,8 +162,9 @@ void refuse_thousands(const Table& table, std::size_t column) {
 // in time. Floods rise from nothing, so a discharge or a rain rate must be further out than a
 // level.
 void refuse_marks(const Table& table, const std::vector<double>& values, const Quantity& quantity) {
-  // Nobody marks a gap with everyday weather, such as 999 hPa or 9.9 m/s.
-  if (&quantity == &kWindDirection || &quantity == &kPressure) return;
+  // Nobody marks a gap with everyday weather, such as 99 degrees or 9.9 m/s. A true 999.9 hPa may
+  // be the lowest by far, but its neighbours lead to it.
+  if (&quantity == &kWindDirection) return;
   const auto is_mark = [&](double value) {
     return is_customary_mark(value) &&
            (quantity.subject != Subject::kWind || std::abs(value) >= 99);
@@ -166,15 +173,14 @@ void refuse_marks(const Table& table, const std::vector<double>& values, const Q
   std::erase_if(readings, is_mark);
   if (readings.size() == values.size()) return;
   if (readings.empty()) readings = {0};
-  const bool is_level = &quantity != &kDischarge && &quantity != &kRainRate;
   const auto [least, most] = std::ranges::minmax(readings);
-  const double margin = is_level ? std::max(most - least, 5.0) : 10 * most + 300;
+  const double margin =
+      rises_from_nothing(quantity) ? 10 * most + 300 : std::max(most - least, 5.0);
   for (std::size_t row = 0, end = 0; row < values.size(); row = end) {
     while (end < values.size() && values[end] == values[row]) ++end;
     if (!is_mark(values[row])) continue;
-    if (values[row] >= least - margin && values[row] <= most + margin &&
-        !is_spike(values, row, end, is_level))
-      continue;
+    const bool is_near = values[row] >= least - margin && values[row] <= most + margin;
+    if ((is_near || &quantity == &kPressure) && !is_spike(values, row, end, quantity)) continue;
     refuse(table.rows[row].place,
            "{} looks like a mark for missing data. Delete the row, or if it is a real {}, change "
            "its last digit.",

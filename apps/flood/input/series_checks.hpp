@@ -7,7 +7,7 @@
 namespace flood {
 
 // Each throws InputError. `values` and `series` have an entry for each row of the table.
-void refuse_thousands(const Table& table, std::size_t column);
+void refuse_thousands(const Table& table, const std::vector<std::size_t>& columns);
 void refuse_marks(const Table& table, const std::vector<double>& values, const Quantity& quantity);
 void refuse_gaps(const Table& table, const Series& series, double from, double duration);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <regex>
 
+#include "input/air_words.hpp"
 #include "input/column_units.hpp"
 #include "input/refuse.hpp"
 #include "input/series_checks.hpp"
@@ -36,14 +37,22 @@ class SeriesReader {
              quantity.name, table_.notes[0].cell(0));
     }
     column_ = choose_column();
+    if (names_something_else(table_.label(column_), quantity)) {
+      refuse(
+          table_.headers[0].place,
+          R"("{:.60}" is not the {}{}. Choose another column, as in {}. If it is, label it "{}".)",
+          table_.label(column_), quantity.name,
+          &quantity == &kWindDirection ? ", whence it blows" : "", file.stating("column", "LABEL"),
+          quantity.key);
+    }
   }
 
   Series read(double from, double duration) const {
     Series series{times_in(table_.time_column), numbers_in(column_, quantity_.name),
                   quantity_.between};
-    refuse_stray_cells(table_, column_, file_.column.index() != 0, quantity_);
+    refuse_stray_cells(table_, column_, file_.column.index() != 0 || named_column(), quantity_);
     refuse_row_numbers(table_, column_);
-    refuse_thousands(table_, column_);
+    refuse_thousands(table_, {column_, table_.time_column});
     refuse_marks(table_, series.values, quantity_);
     check_periods(series);
 
@@ -64,9 +73,30 @@ class SeriesReader {
   }
 
  private:
+  // The only one whose label names the quantity.
+  std::optional<std::size_t> named_column() const {
+    std::vector<std::size_t> named;
+    for (std::size_t column = 0, width = table_.width(); column < width; ++column) {
+      const std::string label = table_.label(column);
+      if (names_quantity(label, quantity_) && !names_something_else(label, quantity_))
+        named.push_back(column);
+    }
+    return named.size() == 1 ? std::optional(named[0]) : std::nullopt;
+  }
+
   std::size_t choose_column() const {
     if (const auto* label = std::get_if<std::string>(&file_.column)) return find_label(*label);
     if (const auto* number = std::get_if<std::size_t>(&file_.column)) return numbered(*number);
+    if (const auto named = named_column()) return *named;
+    static const std::regex compass("[NSEWOZ]{1,3}|((north|south|east|west)[- ]?){1,3}",
+                                    std::regex::icase);
+    for (const std::string& cell : rows_[0].cells) {
+      if (&quantity_ != &kWindDirection || !std::regex_match(cell, compass)) continue;
+      refuse(
+          rows_[0].place,
+          R"("{}" may be the direction. Give that in degrees, in a column labelled "direction".)",
+          cell);
+    }
     const std::size_t width = table_.width();
     // The next that is in use, and not one of text with a label or beside a date.
     for (std::size_t column = table_.time_column + 1; column < width; ++column) {

@@ -91,7 +91,23 @@ std::vector<Setting> widest_first(std::vector<Setting> settings) {
   return settings;
 }
 
+void refuse_deep_keys(std::string_view line, std::string_view place) {
+  constexpr std::ptrdiff_t kMostDots = 2000;
+  std::ptrdiff_t dots = 0;
+  for (const std::string_view part : split(line, ",=[]{}")) {
+    std::string number(part);
+    std::erase_if(number,
+                  [](unsigned char letter) { return letter == '_' || std::isspace(letter); });
+    if (!parse_number(number)) dots += std::ranges::count(part, '.');
+  }
+  if (dots <= kMostDots) return;
+  refuse(place.substr(0, 300),
+         "\"{:.40}\" goes on with over {} dots outside numbers. Shorten or break the line.", line,
+         kMostDots);
+}
+
 void apply(const Setting& setting, toml::table& scenario) {
+  refuse_deep_keys(setting.key + "=" + setting.value, setting.place);
   const std::vector<std::string_view> path = split(setting.key, ".");
   if (path.empty()) refuse(setting.place, "name a key, such as inflow.1.factor");
   set_in(scenario, path, setting);

@@ -14,4 +14,7 @@ std::vector<Setting> widest_first(std::vector<Setting> settings);
 // path of their source. Throws InputError.
 void apply(const Setting& setting, toml::table& scenario);
 
+// toml++ recurses for each part of a dotted key, with no limit. Throws InputError.
+void refuse_deep_keys(std::string_view line, std::string_view place);
+
 }  // namespace flood

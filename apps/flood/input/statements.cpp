@@ -116,14 +116,25 @@ void Statements::add(const RainFile& file, const RainReading& reading) {
   };
   is_idle_.emplace(Key(file.raster.as_written, "nodata"),
                    [=] { return marks_nothing(file.raster); });
+  add_time_unit(file.raster, file.is_live);
   const RainFile without_unit = with(file, &RainFile::unit, "");
   compare("unit", without_unit, without_unit);
   const RainFile without_crs =
       with(file, &RainFile::raster, with(file.raster, &RasterFile::crs, ""));
-  compare("crs", without_crs, without_crs);
+  compare("crs", without_crs, file.is_live ? without_crs : file);
   compare("period", with(file, &RainFile::period, {}),
           with(file, &RainFile::period, RainFile::Period::kAfter));
   compare("spacing", with(file, &RainFile::is_uneven, {}), with(file, &RainFile::is_uneven, false));
+}
+
+void Statements::add_harmless(const RasterFile& file, const char* statement) {
+  is_idle_.emplace(Key(file.as_written, statement), [] { return true; });
+}
+
+// The fingerprint lacks a live file's times. Those with no date were counted from the start.
+void Statements::add_time_unit(const RasterFile& grids, bool is_live) {
+  if (!is_live || grids.time_unit.find("since") == std::string::npos)
+    add_harmless(grids, "time_unit");
 }
 
 std::vector<std::string> Statements::earlier_texts(const toml::table& scenario) const {

@@ -25,6 +25,9 @@ class Statements {
   void add(const SeriesFile& file, const Quantity& quantity, const std::string& scenario_zone,
            double from);
   void add(const RainFile& file, const RainReading& reading);
+  // One that changes nothing that is read, or only what the scenario's fingerprint has anyway.
+  void add_harmless(const RasterFile& file, const char* statement);
+  void add_time_unit(const RasterFile& grids, bool is_live);
 
   // The texts that the scenario may have had before such statements were added, after its own.
   // Only this reads files.

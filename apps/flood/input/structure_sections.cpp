@@ -15,6 +15,7 @@ namespace flood {
 namespace {
 
 constexpr double kFarthestPoint = 1e8;  // cells from the terrain
+constexpr double kLongestWalk = 2e4;    // cells
 constexpr std::size_t kMostWatchedCells = 100'000;
 
 float level_at(const Section& section, std::string_view key, const Terrain& terrain) {
@@ -45,6 +46,22 @@ double share_nearest(const Segment& line, const GridPoint& point) {
   return along <= 0 ? 0 : std::min(along / (down * down + across * across), 1.0);
 }
 
+// The shares of the way between which a line comes near the grid. They are equal if it does not.
+std::pair<double, double> part_near(const Segment& line, const Window& grid) {
+  constexpr double kMargin = 4;
+  double first = 0;
+  double last = 1;
+  const auto clip = [&](double from, double to, Index count) {
+    const double one = (-kMargin - from) / (to - from);
+    const double other = (static_cast<double>(count) + kMargin - from) / (to - from);
+    first = std::clamp(std::fmin(one, other), first, last);
+    last = std::clamp(std::fmax(one, other), first, last);
+  };
+  clip(line[0].row, line[1].row, grid.rows());
+  clip(line[0].column, line[1].column, grid.columns());
+  return {first, last};
+}
+
 // A stair's faces share the segment's whole length: each has the part between its two corners, and
 // the outermost have what lies beyond those. A segment that has no face gives one crest with none.
 std::vector<Crest> crests_along(const Segment& line, double first_height, double last_height,
@@ -54,7 +71,7 @@ std::vector<Crest> crests_along(const Segment& line, double first_height, double
   std::vector<Crest> crests;
   std::vector<double> cuts{0};
   const auto add = [&](const CellFace& face, double share) {
-    // One stands for all in a row that are off the grid, which may be millions.
+    // One stands for all in a row that are off the grid.
     if (!crests.empty() && !is_within(face, grid) && !is_within(crests.back().face, grid)) {
       crests.pop_back();
       cuts.pop_back();
@@ -67,7 +84,13 @@ std::vector<Crest> crests_along(const Segment& line, double first_height, double
     cuts.push_back(std::max(corner(face.next_row(), face.next_column()),
                             corner(face.row + 1, face.column + 1)));
   };
-  walk_stair(line[0], line[1], add);
+  // Rounding may give a part other stairs than the whole, so only very long lines are cut.
+  const bool is_long = std::abs(down) + std::abs(across) > kLongestWalk;
+  const auto part = is_long ? part_near(line, grid) : std::pair(0.0, 1.0);
+  walk_stair(point_on(line, part.first), point_on(line, part.second),
+             [&](const CellFace& face, double share) {
+               add(face, part.first + share * (part.second - part.first));
+             });
   if (crests.empty() && (down != 0 || across != 0)) {
     add({}, 0.5);
     crests[0].is_beside_last = true;

@@ -23,11 +23,12 @@ Requirement whole_grids(const AirPlan& plan, std::vector<double> times) {
 }  // namespace
 
 SurgeSections::SurgeSections(const Section& top, const Terrain& terrain, FeedReader& feeds,
-                             Fingerprint& fingerprint, Scenario& scenario)
+                             Fingerprint& fingerprint, Statements& statements, Scenario& scenario)
     : top_(top),
       terrain_(terrain),
       feeds_(feeds),
       fingerprint_(fingerprint),
+      statements_(statements),
       scenario_(scenario),
       globe_(terrain) {}
 
@@ -95,12 +96,17 @@ AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
   file.start = scenario_.start;
   file.adjustment = adjustment;
   const Problem& problem = scenario_.problem;
+  for (const char* statement : {"spacing", "standard_name", "height"})
+    statements_.add_harmless(file.raster, statement);
+  statements_.add_time_unit(file.raster, file.is_live);
   AirValue value;
   if (file.is_live) {
     value.series.feed =
         feeds_.add_grids(live_air(file, quantity, terrain_, problem.start_time), file.raster);
   } else {
-    value.grids = open_air_grids(file, quantity, terrain_, fingerprint_);
+    for (const char* statement : {"crs", "unit"}) statements_.add_harmless(file.raster, statement);
+    value.grids = open_air_grids(file, quantity, terrain_, problem.start_time, problem.duration,
+                                 fingerprint_);
     require_times(file, *value.grids, problem.start_time, problem.duration);
   }
   return value;

@@ -10,7 +10,7 @@ class SurgeSections {
  public:
   // All must outlive it. The problem must have its start time and its duration.
   SurgeSections(const Section& top, const Terrain& terrain, FeedReader& feeds,
-                Fingerprint& fingerprint, Scenario& scenario);
+                Fingerprint& fingerprint, Statements& statements, Scenario& scenario);
 
   void read_coriolis();
   void read_wind(const Section& section);
@@ -26,6 +26,7 @@ class SurgeSections {
   const Terrain& terrain_;
   FeedReader& feeds_;
   Fingerprint& fingerprint_;
+  Statements& statements_;
   Scenario& scenario_;
   AirPlan& plan_ = scenario_.problem.air;
   Globe globe_;

@@ -107,7 +107,9 @@ class DateColumn {
         bracketed(label).empty())
       return false;
     const auto is_unit = [](const std::string& text) {
-      return unit_size(text, kHeights) || unit_size(text, kFlows) || unit_size(text, kRainRates);
+      return std::ranges::any_of(kValueMeasures, [&](const Measure* measure) {
+        return unit_size(text, *measure).has_value();
+      });
     };
     return is_plain(label, Subject::kAnything) || std::ranges::any_of(bracketed(label), is_unit);
   }
@@ -298,8 +300,8 @@ std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std
   if (file.has_own_zone) return dates.read("");
   const std::string labelled = dates.zone_in_labels();
   std::vector<double> seconds = dates.read(labelled);
-  dates.refuse_doubtful_offsets(seconds);
   if (!dates.needs_zone(seconds)) return seconds;
+  dates.refuse_doubtful_offsets(seconds);
   if (labelled.empty()) {
     refuse_other_clock(table, column, values, file, seconds);
     dates.require_plain_words();

@@ -8,6 +8,7 @@
 #include <span>
 #include <utility>
 
+#include "input/date_parts.hpp"
 #include "input/dates.hpp"
 #include "input/table_lines.hpp"
 #include "input/text.hpp"
@@ -85,6 +86,7 @@ class TableFinder {
     table_.notes = table_.comments;
     read_preamble(preamble);
     if (!table_.headers.empty()) line_up(records_[preamble].text);
+    join_parts_of_date(table_);
     return std::move(table_);
   }
 
@@ -167,6 +169,18 @@ class TableFinder {
            labels_time(words[table_.time_column]) && !is_number(row.back());
   }
 
+  // Labels that have spaces of their own may be parted by wider gaps, or end in their units.
+  Cells spaced_labels(std::string_view text, Cells words, bool is_comment) const {
+    static const std::array gaps{std::regex("() {2}"), std::regex(R"(([)\]]) | {2})")};
+    for (const std::regex& gap : gaps) {
+      if (words.size() < 2 || fits_rows(words, is_comment)) break;
+      Cells labels = cut(std::regex_replace(std::string(text), gap, "$1\t"), '\t').cells;
+      std::erase(labels, "");
+      if (labels.size() == table_.rows[0].cells.size()) return labels;
+    }
+    return words;
+  }
+
   // A header may be a comment, and have another separator than its rows: numpy writes both.
   std::optional<Row> as_header(std::size_t at, bool is_last) const {
     const TextLine& line = records_[at];
@@ -175,7 +189,7 @@ class TableFinder {
     const bool is_comment = lines_[at].cells.empty();
     for (const char separator : table_.separator + std::string(kSeparators)) {
       auto [cells, comment, written] = cut(text, separator);
-      if (separator == ' ') cells = with_brackets_joined(cells);
+      if (separator == ' ') cells = spaced_labels(text, with_brackets_joined(cells), is_comment);
       if (cells.size() < 2 || (separator == ' ' && !fits_rows(cells, is_comment))) continue;
       const bool is_plain = !is_comment && separator == table_.separator;
       // Rows of units and of methods may follow one of names.
@@ -183,7 +197,7 @@ class TableFinder {
                            cells.size() <= table_.headers[0].cells.size() &&
                            cells.size() + 1 >= table_.rows[0].cells.size();
       if (std::ranges::any_of(cells, is_last ? labels_time : begins_with_time) ||
-          (is_plain && (is_last || goes_on))) {
+          labels_parts_of_date(cells) || (is_plain && (is_last || goes_on))) {
         return Row{line.place, cells, written};
       }
     }

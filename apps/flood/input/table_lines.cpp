@@ -85,8 +85,7 @@ std::size_t lines_in_record(std::span<const TextLine> lines, char separator, std
 }
 
 // A # may also be part of a name, as in "Mill #2", or of a spreadsheet's error, as in "#N/A".
-bool starts_comment(std::string_view record, std::size_t at, char separator) {
-  const Parsed before = parse(record.substr(0, at), separator);
+bool starts_comment(std::string_view record, std::size_t at, const Parsed& before, char separator) {
   if (!before.is_closed) return false;
   if (trimmed(record.substr(0, at), " \t").empty()) return !starts_with_error(record, separator);
   if (record.find_first_not_of("# \t") > at) return false;
@@ -121,10 +120,19 @@ std::vector<TextLine> records_of(std::span<const TextLine> lines, char separator
   return records;
 }
 
+std::vector<std::string> cells_in(std::string_view record, char separator) {
+  return parse(record, separator).cells;
+}
+
 CutLine cut(std::string_view record, char separator) {
   std::size_t at = record.find('#');
-  while (at != std::string::npos && !starts_comment(record, at, separator)) {
-    at = record.find('#', at + 1);
+  // Each stretch between two # is parsed once, within the quote that the last has left open.
+  std::string quote;
+  for (std::size_t from = 0; at != std::string::npos; at = record.find('#', at + 1)) {
+    const Parsed before = parse(quote + std::string(record.substr(from, at - from)), separator);
+    if (starts_comment(record, at, before, separator)) break;
+    quote = std::string(before.is_closed ? 0 : 1, '"');
+    from = at;
   }
   at = std::min(at, record.size());
   CutLine line{parse(record.substr(0, at), separator).cells, std::string(record.substr(at))};

@@ -29,6 +29,9 @@ struct CutLine {
 // A space as the separator stands for any run of spaces and tabs.
 CutLine cut(std::string_view record, char separator);
 
+// All of them, where no # begins a comment.
+std::vector<std::string> cells_in(std::string_view record, char separator);
+
 std::string_view trimmed(std::string_view text, std::string_view padding);
 
 }  // namespace flood

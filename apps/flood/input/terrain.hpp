@@ -15,6 +15,7 @@ class Terrain {
 
   const Placement& placement() const { return placement_; }
   Window grid() const { return raster_->grid(); }
+  const Raster& raster() const { return *raster_; }
   double datum() const { return datum_; }
 
   Field bed() const;

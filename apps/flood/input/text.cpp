@@ -62,7 +62,10 @@ LineReader::LineReader(std::string path)
 LineReader::~LineReader() { VSIFCloseL(file_); }
 
 std::optional<std::string_view> LineReader::next() {
-  const char* start = CPLReadLineL(file_);
+  constexpr int kLongestLine = 16 << 20;
+  const char* start = CPLReadLine2L(file_, kLongestLine, nullptr);
+  if (char more = 0; start == nullptr && VSIFReadL(&more, 1, 1, file_) == 1)
+    refuse(path_, "its line {} is longer than 16 MiB, so this is no table", line_ + 1);
   if (start == nullptr) return std::nullopt;
   std::string_view line = start;
   if (++line_ == 1) {

@@ -69,6 +69,7 @@ std::string for_udunits(Words words) {
       respelling(R"(\bmph\b)", "(mile/h)"),
       respelling(R"(\b(mps\b|ms\^?-1\b))", "(m/s)"),
       respelling(R"(^(deg|degrees?|grad|°) ?(t|true|n)?$)", "degrees"),
+      respelling(R"(\bdeg\b)", "degrees"),
       respelling(R"(\bhpa\b|\bm ?b(ar)?\b)", "hPa"),
       respelling(R"(\bkpa\b)", "kPa"),
       respelling(R"(\b(in|mm)hg\b)", "$1Hg"),
@@ -195,6 +196,22 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
   static const std::regex factor(R"((.*[^*\d]\*)?[\d.]+|.*[a-z]\d\*[\d.]+)");
   if (std::regex_match(words[unit->words - 1].substr(0, 100), factor)) return std::nullopt;
   return unit->size;
+}
+
+std::string doubt_about(const std::string& unit, const Measure& measure) {
+  static const std::regex gallons("gal|gp[md]|mgd", std::regex::icase);
+  static const std::regex own_zero(
+      R"((above|over|to) (the )?(gau?ge|local)|(gau?ge|local) (datum|zero))", std::regex::icase);
+  const std::string words = fmt::to_string(fmt::join(words_of(unit), " "));
+  if (const auto size = unit_size(unit, measure); size && std::regex_search(words, gallons)) {
+    return fmt::format(
+        R"("{:.60}" could be in US or imperial gallons. Imperial ones are "{:.6g} m3/s".)", unit,
+        *size * 1.20095);
+  }
+  if (!std::regex_search(words, own_zero)) return "";
+  return fmt::format(
+      R"("{:.60}" counts from the gauge's own zero, and levels count from the terrain's datum. Add the level of that zero first.)",
+      unit);
 }
 
 std::optional<double> epoch_of(const std::string& text) {

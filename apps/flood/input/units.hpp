@@ -37,6 +37,9 @@ inline constexpr double kRateInMetresPerSecond = 1000 * 3600;  // mm/h
 // The size of the unit that is all of `text`, such as "cfs", "mm per day" or "ft above NAVD88".
 std::optional<double> unit_size(std::string_view text, const Measure& measure);
 
+// Why values in a unit that a file states cannot be taken as they are. Empty if they can.
+std::string doubt_about(const std::string& unit, const Measure& measure);
+
 // The moment that UDUNITS reads from what follows "since" in a unit of time, in seconds since 1970
 // began. Its date is taken for one of the Gregorian calendar, however early.
 std::optional<double> epoch_of(const std::string& text);

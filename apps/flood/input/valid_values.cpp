@@ -1,5 +1,7 @@
 #include "input/valid_values.hpp"
 
+#include <netcdf.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -30,7 +32,7 @@ double packing(const GDALMDArray& array, const char* name, double by_gdal) {
 
 }  // namespace
 
-ValidValues::ValidValues(const GDALMDArray& array)
+ValidValues::ValidValues(const GDALMDArray& array, bool is_netcdf)
     : scale_(packing(array, "scale_factor", array.GetScale())),
       offset_(packing(array, "add_offset", array.GetOffset())) {
   const GDALDataType type = array.GetDataType().GetNumericDataType();
@@ -60,6 +62,12 @@ ValidValues::ValidValues(const GDALMDArray& array)
     fills_with_zero_ = fill == 0 && std::ranges::count(missing_, 0.0) == 0;
     missing_.push_back(fill);
   }
+  // What netCDF gives where nothing was written. Any byte may be a datum.
+  static const std::map<GDALDataType, double> unwritten{
+      {GDT_Int16, NC_FILL_SHORT}, {GDT_UInt16, NC_FILL_USHORT}, {GDT_Int32, NC_FILL_INT},
+      {GDT_UInt32, NC_FILL_UINT}, {GDT_Float32, NC_FILL_FLOAT}, {GDT_Float64, NC_FILL_DOUBLE}};
+  if (is_netcdf && wrap_ == 0 && !array.GetAttribute("_FillValue") && unwritten.contains(type))
+    missing_.push_back(unwritten.at(type));
   for (const double least : numbers("valid_min", true)) least_ = least;
   for (const double most : numbers("valid_max", true)) most_ = most;
   if (const auto range = numbers("valid_range", true); range.size() == 2) {

@@ -13,7 +13,7 @@ namespace flood {
 // passes over numbers in text and a Zarr array's _Unsigned.
 class ValidValues {
  public:
-  explicit ValidValues(const GDALMDArray& array);  // throws InputError
+  explicit ValidValues(const GDALMDArray& array, bool is_netcdf = false);  // throws InputError
 
   // What GDAL has read, with the sign that is meant. NaN if it is no datum.
   double stored(double read) const;

@@ -114,9 +114,14 @@ def typed(folder, labels, *rows):
     return 'file = "levee.csv"\ncrest = "crest"'
 
 
-@pytest.mark.parametrize("note", ["earth", '12" piles', '"', '"old piles', "#4, or so"])
+@pytest.mark.parametrize("note", ["earth", '12" piles', "#4, or so"])
 def test_a_typed_note_drops_no_stretch(folder, note):
     assert behind(folder, typed(folder, "crest,note", f"3,{note}", '3,18" piles', "3,earth")) == 0
+
+
+def test_a_quote_that_would_swallow_a_stretch_is_refused(folder):
+    levee = typed(folder, "crest,note", '3,"old', '3,18" piles', "3,earth")
+    assert "levee.csv:2: a quote in this row does not close" in folder.refusal(SEA + levee)
 
 
 def test_a_comma_changes_no_crest(folder):

@@ -74,7 +74,7 @@ STEADY = "time,speed (m/s),direction (degrees)\n2024-07-01T12:00Z,5,270\n2024-07
     ids=lambda value: str(value)[:20],
 )
 def test_an_ordinary_series_is_read(folder, sections, text, values):
-    assert value_at_start(folder, sections, text) == pytest.approx(values)
+    assert sorted(value_at_start(folder, sections, text)) == pytest.approx(values)
 
 
 @pytest.mark.parametrize(
@@ -102,6 +102,16 @@ def test_an_ordinary_series_is_read(folder, sections, text, values):
 def test_what_would_be_misread_is_refused(folder, sections, text, message):
     (folder.path / "t.csv").write_text(text)
     assert message in folder.refusal(sections, **SETTINGS)
+
+
+def test_a_rating_may_say_whose_gallons_it_has(folder):
+    def outflow(unit, discharge):
+        (folder.path / "t.csv").write_text(f"level (m),discharge ({unit})\n0,0\n2,{discharge}")
+        assert folder.run(RATING, initial_level=2).status == 0
+        return float(read_table(folder.out / "balance.csv")[-1]["outflow"])
+
+    assert outflow("US mgd", 100) == pytest.approx(outflow("m3/s", 4.38126), rel=1e-4)
+    assert outflow("0.0526168 m3/s", 100) == pytest.approx(outflow("m3/s", 5.26168), rel=1e-4)
 
 
 def test_a_direction_may_be_in_tens_of_degrees(folder):

@@ -138,7 +138,7 @@ class LayerReader {
     unit_ = file_.unit ? *file_.unit : gives_crests() ? unit_of_crests() : 1;
   }
 
-  std::vector<CrestLine> read() const {
+  std::vector<CrestLine> read(std::vector<Requirement>& requirements) const {
     std::vector<CrestLine> lines;
     for (std::size_t at = 0; at < features_.shapes.size(); ++at)
       add_lines(features_.table.rows[at], features_.shapes[at].get(), lines);
@@ -148,7 +148,14 @@ class LayerReader {
     if (!section_.has("crest") && std::ranges::any_of(lines, is_flat))
       refuse(file_.path, "a line in it has no heights. {}", remedy_for_crest());
     move_to_terrain(lines);
-    if (gives_crests()) refuse_marks(lines, unit_, terrain_);
+    if (gives_crests()) {
+      const auto search = [all = std::make_shared<const std::vector<CrestLine>>(lines),
+                           unit = unit_, terrain = terrain_](const Window& cells) {
+        if (cells.contains(0, 0)) refuse_marks(*all, unit, terrain);
+        return Finding();
+      };
+      requirements.push_back({{search}, [](std::span<const Finding>) {}});
+    }
     return lines;
   }
 
@@ -235,8 +242,8 @@ class LayerReader {
     const std::string rest = std::regex_replace(name, of_levees, " ");
     std::string example = other_unit();
     if (example.empty() && is_plain(rest, Subject::kLevel)) return 1;
-    static const std::regex digits(R"(\d)");
-    for (const Mention& unit : units_in(std::regex_replace(rest, digits, " "), kHeights))
+    static const std::regex glued(R"((ft|feet|cm|mm)?([\d_]|$))", std::regex::icase);
+    for (const Mention& unit : units_in(std::regex_replace(rest, glued, " $1 "), kHeights))
       example = lower_case(unit.text);
     refuse(section_.place("file"),
            "the crests in {} may not be in metres. State their unit, as in {}", file_.as_written,
@@ -321,10 +328,11 @@ class LayerReader {
 }  // namespace
 
 std::vector<CrestLine> crest_lines(const Section& section, const Terrain& terrain,
-                                   Fingerprint& fingerprint) {
+                                   Fingerprint& fingerprint,
+                                   std::vector<Requirement>& requirements) {
   section.require_at_most_one("points", "file");
   if (!section.has("file")) return {line_in_scenario(section)};
-  std::vector<CrestLine> lines = LayerReader(section, terrain).read();
+  std::vector<CrestLine> lines = LayerReader(section, terrain).read(requirements);
   for (const CrestLine& line : lines) {
     for (const auto* values : {&line.points.x, &line.points.y, &line.crests})
       fingerprint.add(*values);

@@ -19,6 +19,7 @@ inline bool is_gate(const Section& section) {
 
 // From a section's `points` or `file`, and its `crest`. Throws InputError.
 std::vector<CrestLine> crest_lines(const Section& section, const Terrain& terrain,
-                                   Fingerprint& fingerprint);
+                                   Fingerprint& fingerprint,
+                                   std::vector<Requirement>& requirements);
 
 }  // namespace flood

@@ -93,15 +93,17 @@ void join_parts_of_date(Table& table) {
     parts.rest += " " + header.cell(parts.columns[kHour]);
   if (std::ranges::none_of(parts.columns, is_of_day) && !(parts.has(kDate) && parts.has(kHour)))
     return;
-  if (!parts.take(table.time_column)) {
-    // Beside a whole date and hour, a further column of times is no part of them.
-    static const std::regex elapsed(R"(elapsed|lead|since|\b(s|sec|seconds)\b)", std::regex::icase);
-    if (table.has_label(table.time_column, elapsed) ||
-        (parts.has(kHour) && labels_time(header.cell(table.time_column))))
+  const bool has_own_times =
+      !parts.take(table.time_column) && labels_time(header.cell(table.time_column));
+  if (has_own_times || !parts.are_whole()) {
+    // Times that go on rising from one day to the next are not those of a clock.
+    const auto changes_day = [&](const auto& one) {
+      return is_of_day(one) && table.rows[0].cell(one.second) != table.rows.back().cell(one.second);
+    };
+    static const std::regex elapsed("elapsed|lead|since", std::regex::icase);
+    if (table.has_label(table.time_column, elapsed) || (has_own_times && parts.has(kHour)) ||
+        std::ranges::any_of(parts.columns, changes_day))
       return;
-  }
-  if (!parts.are_whole() ||
-      (!parts.take(table.time_column) && labels_time(header.cell(table.time_column)))) {
     refuse(
         header.place,
         R"("{:.60}" and "{:.60}" seem to be parts of a date. Label its columns year, month, day, hour and minute. If the times count from the start, label them as in "elapsed [h]".)",

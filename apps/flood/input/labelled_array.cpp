@@ -64,7 +64,7 @@ struct Axis {
 };
 
 Axis read_axis(const GDALDimension& dimension, const std::string& path) {
-  const Array variable = dimension.GetIndexingVariable();
+  const Array variable = coordinate_of(dimension);
   std::vector<double> centres = variable ? numbers_of(*variable) : std::vector<double>();
   const std::size_t count = centres.size();
   if (count < 2 || count != dimension.GetSize()) {
@@ -174,7 +174,7 @@ void LabelledArray::place(const RasterFile& file, bool is_weather) {
   if (is_weather && file.crs.empty())
     degrees_ = {of_each_pixel("lon(gitude)?", 'e'), of_each_pixel("lat(itude)?", 'n')};
   if (!degrees_[0] || !degrees_[1]) degrees_ = {};
-  if (degrees_[0] && !dimension(x_).GetIndexingVariable()) {
+  if (degrees_[0] && !coordinate_of(dimension(x_))) {
     transform_ = {0, 1, 0, 0, 0, 1};
     unknown_system_ = "only longitudes and latitudes place its pixels";
     return;
@@ -293,6 +293,14 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                         x_, y_);
   }
   return band;
+}
+
+// GDAL may guess any of an array's `coordinates`, by its place in that list.
+Array coordinate_of(const GDALDimension& dimension) {
+  const Array guess = dimension.GetIndexingVariable();
+  const bool fits = guess && guess->GetDimensionCount() == 1 &&
+                    guess->GetDimensions()[0]->GetName() == dimension.GetName();
+  return fits ? guess : nullptr;
 }
 
 std::string attribute(const GDALIHasAttribute& owner, const char* name) {

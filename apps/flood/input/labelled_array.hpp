@@ -58,6 +58,9 @@ class LabelledArray {
   std::shared_ptr<std::mutex> turn_ = std::make_shared<std::mutex>();
 };
 
+// The variable with a value for each of its places, or null.
+LabelledArray::Array coordinate_of(const GDALDimension& dimension);
+
 // Empty if there is none.
 std::string attribute(const GDALIHasAttribute& owner, const char* name);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "input/geolocation.hpp"
+#include "input/labelled_array.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
 #include "input/units.hpp"
@@ -54,7 +55,7 @@ bool follow_degrees(const Terrain& terrain, const Raster& raster, MapPoints loca
            band.unknown_system, file.stating(R"(crs = "EPSG:CODE")"));
   }
   const OGRSpatialReference globe = on_globe(parse_crs("EPSG:4326", file.path));
-  const bool has_axes = band.degrees[0]->GetDimensions()[1]->GetIndexingVariable() != nullptr;
+  const bool has_axes = coordinate_of(*band.degrees[0]->GetDimensions()[1]) != nullptr;
   const OGRSpatialReference ours =
       crs_of(terrain, has_axes ? OGRSpatialReference() : globe, file.path);
   if (ours.IsEmpty()) return false;

@@ -26,10 +26,16 @@ std::optional<double> unit_of(const std::string& label, const char* name, const 
            label, name, kExample);
   }
   if (!parts[2].matched) return std::nullopt;
-  const std::optional<double> size = unit_size(parts.str(2), measure);
-  if (!size) refuse(line.place, "\"{}\" is no known unit of {}", parts.str(2), name);
-  if (const std::string doubt = doubt_about(parts.str(2), measure); !doubt.empty())
-    refuse(line.place, "{} Convert the rows to \"{}\", and label them so.", doubt, kExample);
+  const std::string unit = parts.str(2);
+  if (const auto of_us = unit.starts_with("US ") ? unit_size(unit.substr(3), kFlows) : std::nullopt;
+      of_us && &measure == &kFlows)
+    return of_us;
+  const std::optional<double> size = unit_size(unit, measure);
+  if (!size) refuse(line.place, "\"{}\" is no known unit of {}", unit, name);
+  if (const std::string doubt = doubt_about(unit, measure); !doubt.empty())
+    refuse(line.place, "{} {}", doubt,
+           &measure == &kFlows ? fmt::format("Put that in the label, or else \"US {}\".", unit)
+                               : "Then take the datum out of the label.");
   return size;
 }
 

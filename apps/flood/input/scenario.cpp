@@ -173,8 +173,8 @@ class Reader {
   void read_structures() {
     for (const char* kind : {"levee", "weir"}) {
       each(kind, {"points", "file", "crest", "coefficient", "name"}, [&](const Section& section) {
-        Levee& levee =
-            problem_.levees.emplace_back(read_levee(section, terrain(), feeds(), fingerprint_));
+        Levee& levee = problem_.levees.emplace_back(
+            read_levee(section, terrain(), feeds(), fingerprint_, of_structures_));
         if (section.has("file")) statements_.add_harmless(line_file(section), "unit");
         levee.name = structure_name(section, kind);
         of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
@@ -393,11 +393,12 @@ class Reader {
       return;
     }
     const RainFile file = rain_file(section, top_);
-    statements_.add(file, [terrain = terrain(), from = problem_.start_time,
-                           until = problem_.duration](const RainFile& stated) {
-      return stated.is_live ? live_rain_reading(stated, terrain, from, until)
-                            : rain_reading(stated, terrain, from, until);
-    });
+    statements_.add(file, terrain().placement().crs_wkt,
+                    [terrain = terrain(), from = problem_.start_time,
+                     until = problem_.duration](const RainFile& stated) {
+                      return stated.is_live ? live_rain_reading(stated, terrain, from, until)
+                                            : rain_reading(stated, terrain, from, until);
+                    });
     if (file.is_live) {
       feeds().add_grids(live_rain(file, terrain(), cells, problem_.start_time), file.raster);
     } else {

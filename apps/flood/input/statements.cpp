@@ -107,7 +107,8 @@ void Statements::add(const SeriesFile& file, const Quantity& quantity,
 }
 
 // Before it asked, the model took a rate to hold after its time, and a long interval for a gap.
-void Statements::add(const RainFile& file, const RainReading& reading) {
+void Statements::add(const RainFile& file, const std::string& terrain_crs,
+                     const RainReading& reading) {
   const auto compare = [&](const char* key, const RainFile& plain, const RainFile& assumed) {
     is_idle_.emplace(Key(file.raster.as_written, key), [=] {
       const auto before = attempt(reading, plain);
@@ -119,9 +120,10 @@ void Statements::add(const RainFile& file, const RainReading& reading) {
   add_time_unit(file.raster, file.is_live);
   const RainFile without_unit = with(file, &RainFile::unit, "");
   compare("unit", without_unit, without_unit);
-  const RainFile without_crs =
-      with(file, &RainFile::raster, with(file.raster, &RasterFile::crs, ""));
-  compare("crs", without_crs, file.is_live ? without_crs : file);
+  const auto in = [&](const std::string& crs) {
+    return with(file, &RainFile::raster, with(file.raster, &RasterFile::crs, crs));
+  };
+  compare("crs", in(""), in(terrain_crs));
   compare("period", with(file, &RainFile::period, {}),
           with(file, &RainFile::period, RainFile::Period::kAfter));
   compare("spacing", with(file, &RainFile::is_uneven, {}), with(file, &RainFile::is_uneven, false));

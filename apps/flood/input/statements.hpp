@@ -24,7 +24,7 @@ class Statements {
   void add(const std::shared_ptr<const Raster>& raster, Raster::Holds holds);
   void add(const SeriesFile& file, const Quantity& quantity, const std::string& scenario_zone,
            double from);
-  void add(const RainFile& file, const RainReading& reading);
+  void add(const RainFile& file, const std::string& terrain_crs, const RainReading& reading);
   // One that changes nothing that is read, or only what the scenario's fingerprint has anyway.
   void add_harmless(const RasterFile& file, const char* statement);
   void add_time_unit(const RasterFile& grids, bool is_live);

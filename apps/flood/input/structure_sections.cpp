@@ -175,7 +175,7 @@ float highest_ground(const Field& bed, const Window& cells) {
 }  // namespace
 
 Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
-                 Fingerprint& fingerprint) {
+                 Fingerprint& fingerprint, std::vector<Requirement>& requirements) {
   Levee levee;
   if (is_gate(section)) levee.gate = feeds.series(section, kCrest);
   if (section.has("coefficient")) {
@@ -185,7 +185,7 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
   }
   const Placement& map = terrain.placement();
   const std::string place = section.place(section.has("file") ? "file" : "points");
-  for (const CrestLine& line : crest_lines(section, terrain, fingerprint)) {
+  for (const CrestLine& line : crest_lines(section, terrain, fingerprint, requirements)) {
     for (std::size_t point = 0; point < line.crests.size(); ++point) {
       const double x = line.points.x[point];
       const double y = line.points.y[point];

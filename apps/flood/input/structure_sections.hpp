@@ -7,7 +7,7 @@
 namespace flood {
 
 Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
-                 Fingerprint& fingerprint);
+                 Fingerprint& fingerprint, std::vector<Requirement>& requirements);
 // For these two, the problem must have its levees.
 Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem& problem);
 Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,

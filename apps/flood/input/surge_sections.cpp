@@ -101,6 +101,10 @@ AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
   statements_.add_time_unit(file.raster, file.is_live);
   AirValue value;
   if (file.is_live) {
+    const OGRSpatialReference ours = crs_of(terrain_, OGRSpatialReference(), section.place());
+    if (!file.raster.crs.empty() &&
+        on_globe(parse_crs(file.raster.crs, section.place())).IsSame(&ours))
+      statements_.add_harmless(file.raster, "crs");
     value.series.feed =
         feeds_.add_grids(live_air(file, quantity, terrain_, problem.start_time), file.raster);
   } else {

@@ -45,7 +45,7 @@ bool is_lead(const Array& variable) {
 }
 
 // Anything in the file that could be the date from which bare hours count.
-std::string sign_of_date(const LabelledArray& cube, const Array& times) {
+std::string sign_of_date(const LabelledArray& cube, const Array& times, bool has_start) {
   static const std::regex date(
       R"(\d{4}[-/]\d\d?[-/]\d|\d[-/.]\d\d?[-/.]\d{4}|(19|20)\d\d[01]\d[0-3]\d|\d ?-?[a-z]{3,9}[ -]?(19|20)\d\d)",
       std::regex::icase);
@@ -61,6 +61,7 @@ std::string sign_of_date(const LabelledArray& cube, const Array& times) {
     if (has_dates(other) || std::regex_search(other->GetName(), origin))
       return fmt::format("its variable \"{}\"", other->GetName());
   }
+  if (!has_start) return "";
   std::vector owners = cube.describers();
   owners.push_back(times.get());
   for (const GDALIHasAttribute* owner : owners) {
@@ -86,7 +87,7 @@ class TimeFinder {
   TimeFinder(const LabelledArray& cube, std::size_t dimension, const RasterFile& file)
       : cube_(cube),
         file_(file),
-        own_(cube.dimension(dimension).GetIndexingVariable()),
+        own_(coordinate_of(cube.dimension(dimension))),
         along_(cube.variables_along(dimension)) {}
 
   Times find(bool has_start) const {
@@ -105,7 +106,7 @@ class TimeFinder {
     if (is_along(reference))
       doubt("are those at which their forecasts began, with no forecast_period");
     if (!own_ || !unit_size(own_->GetUnit(), kTimeSteps)) return {};
-    if (const std::string sign = has_start ? sign_of_date(cube_, own_) : ""; !sign.empty())
+    if (const std::string sign = sign_of_date(cube_, own_, has_start); !sign.empty())
       doubt("have no date, and may count from " + sign);
     return {own_};
   }
@@ -147,7 +148,7 @@ class TimeFinder {
     const std::vector<std::string> unit = words_of(own_ ? own_->GetUnit() : "");
     refuse(
         file_.path,
-        R"(its times, in "{:.60}", {}. State the date in UTC from which they count to when the grids are valid: {})",
+        R"(it has no dimension with times that are beyond doubt. Those in "{:.60}" {}. State the date in UTC from which they count to when the grids are valid: {})",
         own_ ? own_->GetUnit() : "", reason,
         file_.stating(fmt::format(R"(time_unit = "{} since YYYY-MM-DD hh:mm")",
                                   unit.empty() ? "hours" : unit[0])));

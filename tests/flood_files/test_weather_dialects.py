@@ -10,7 +10,7 @@ import xarray
 from osgeo import osr
 
 from flood_files.test_air_files import PLACE
-from flood_scenarios import UTM, read_raster, write_raster
+from flood_scenarios import read_raster, write_raster
 from small_flood import Folder
 
 SETTINGS = {"start": "2024-01-31T18:00:00Z", "duration": 3600, "initial_level": 3}

@@ -124,6 +124,10 @@ def test_a_quote_that_would_swallow_a_stretch_is_refused(folder):
     assert "levee.csv:2: a quote in this row does not close" in folder.refusal(SEA + levee)
 
 
+def test_a_table_with_no_rows_is_refused(folder):
+    assert "runs between no two cells" in folder.refusal(SEA + typed(folder, "crest"))
+
+
 def test_a_comma_changes_no_crest(folder):
     assert "levee.csv:3: " in folder.refusal(SEA + typed(folder, "crest", "3", "2,9", "3"))
     save(folder, "levee.gpkg", crest=["3000", "3,000", "3000"])

@@ -34,6 +34,7 @@ def value_at_start(folder, sections, text):
 DATES = {
     "YEAR MO DY HR": "2024 7 1 {}",
     "YYYYMMDD hour": "20240701 {}",
+    "year month day hour": "2024.0 7.0 1.0 {}.0",
     "date hour": "20240701 {:02}",
     "day month year hour minute": "1 7 2024 {} 0",
     "Jahr Monat Tag Stunde": "2024 07 01 {:02}",

@@ -54,9 +54,10 @@ Parts parts_in(const std::vector<std::string>& labels) {
 
 // Whatever is no date then is refused when the dates are read.
 std::string date_in(const Row& row, const Parts& parts) {
+  static const std::regex no_decimals(R"([.,]0{1,9}$)");
   const auto cell = [&](Part part) {
     const std::string text = parts.has(part) ? row.cell(parts.columns.at(part)) : "0";
-    return fmt::format("{:0>2}", text.empty() ? "??" : text);
+    return fmt::format("{:0>2}", text.empty() ? "??" : std::regex_replace(text, no_decimals, ""));
   };
   std::string day = fmt::format("{}-{}-{}", cell(kYear), cell(kMonth), cell(kDay));
   if (parts.has(kDate)) {

@@ -86,7 +86,7 @@ LineFeatures read_features(GDALDataset& dataset, OGRLayer& layer, std::optional<
   const bool is_text = driver == "CSV" && std::filesystem::is_regular_file(path);
   LineFeatures features;
   (is_text ? read_text : read_layer)(path, layer, features);
-  if (!field) return features;
+  if (!field || features.table.rows.empty()) return features;
   const auto column = static_cast<std::size_t>(*field);
   if (is_text) refuse_stray_cells(features.table, column, true, kCrest);
   // A GIS writes decimal points also between semicolons.

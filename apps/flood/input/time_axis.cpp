@@ -127,7 +127,8 @@ class TimeFinder {
 
   // How plainly it says that it holds the times at which the grids are valid.
   int claim_of(const Array& dates) const {
-    return (lower_case(dates->GetName()).starts_with("valid") ? 4 : 0) +
+    return (dates->GetAttribute("bounds") ? 8 : 0) +
+           (lower_case(dates->GetName()).starts_with("valid") ? 4 : 0) +
            (attribute(*dates, "standard_name") == "time" ? 2 : 0) +
            (own_ && dates->GetName() == own_->GetName() ? 1 : 0);
   }

@@ -90,7 +90,11 @@ def test_an_ordinary_series_is_read(folder, sections, text, values):
         (DIRECTION, "time,Wind Dir (10s deg)\n0,27\n60,27", 'unit = "10 deg"'),
         (SPEED, "time,gust (m/s)\n0,9\n60,9", "is not the wind speed"),
         ('[[wind]]\nnorth = 0\neast = "t.csv"', "time,v10\n0,9\n60,9", "is not the eastward"),
-        (SPEED, "t,speed (kt)\n0,40\n10,52\n20,60\n30,99\n40,63\n60,55", "5: 99 looks like a mark"),
+        (
+            SPEED,
+            "t,speed (kt)\n-20,16\n-10,28\n0,40\n10,52\n20,60\n30,99\n40,63\n60,55",
+            "7: 99 looks like a mark",
+        ),
         (PRESSURE, "0,1025\n20,1025.1\n40,999.9\n60,1025", "t.csv:3: 999.9 looks like a mark"),
         (RATING, "level (m),discharge (mgd)\n0,0\n2,90", "US or imperial"),
         (RATING, "level (m above gauge datum),discharge (m3/s)\n0,0\n2,9", "gauge's own zero"),

@@ -211,6 +211,11 @@ def test_what_is_not_the_wind_at_10_m_is_refused(folder, said, level, message):
     assert message in folder.refusal(write(folder, data), **SETTINGS)
 
 
+def test_one_row_of_latitudes_places_no_grid(folder):
+    data = MAPS["no axes"]().isel(y=[8])
+    assert "form no grid" in folder.refusal(write(folder, data), **SETTINGS)
+
+
 def test_runs_with_no_lead_time_are_refused(folder):
     data = by_runs(MAPS["degrees"]()).drop_vars("step")
     assert "at which their forecasts began" in folder.refusal(write(folder, data), **SETTINGS)

@@ -21,6 +21,7 @@ class Pixels {
   // By Newton's method, from the last place that was found.
   std::optional<Point> find(const Point& target) {
     if (std::min(longitudes_.size(), latitudes_.size()) < grid_.size()) return std::nullopt;
+    if (std::min(grid_.rows(), grid_.columns()) < 2) return std::nullopt;
     if (!place_) place_ = nearest(target);
     for (int round = 0; round < 100 && std::abs(*place_) < 1e9; ++round) {
       // Far beyond an edge, two cells may each point to the other.

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "agent/disk/save_folder.hpp"
+#include "agent/disk/sickness_file.hpp"
 #include "agent/driver.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/host.hpp"
@@ -12,7 +13,6 @@
 #include "model/errors.hpp"
 #include "os/ipc/shared_memory.hpp"
 #include "protocol/lifecycle/ownership.hpp"
-#include "protocol/membership/quarantine.hpp"
 
 namespace polder {
 namespace {
@@ -28,7 +28,10 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
   if (options.settings.slow_after && options.settings.protect) cpu_probe.emplace();
   std::optional<Eviction> evicted;
   std::optional<std::uint64_t> own_run;
-  Quarantine quarantine;
+  // Whoever starts an agent by hand may have mended its machine.
+  Quarantine quarantine =
+      options.settings.first_run ? recall_quarantine(options.directory) : Quarantine();
+  keep_quarantine(options.directory, quarantine);
   const bool is_relaunched = options.settings.resumes_by_itself;
   while (true) {
     options.settings.resumes_by_itself = is_relaunched || options.resume_attempts > 0;
@@ -38,6 +41,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
                    .own_run = own_run};
     self.member.id = random_id();
     self.exclusion = quarantine.exclusion(Time::clock::now());
+    const bool was_sick = self.exclusion.has_value();
     self.host_number = options.host_number;
     self.memory_bytes = available_memory_bytes();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
@@ -50,6 +54,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     const bool has_ended =
         driver.job() && ending && ending->outcome == Outcome::kHalted && !ending->was_alone;
     if (has_ended || driver.was_abandoned()) options.ended_stores.insert(driver.store());
+    if (was_sick && !driver.was_seated()) quarantine.note_idleness(Time::clock::now());
     if (driver.was_abandoned()) continue;
 
     if (const std::optional<JobId> job = driver.job()) {
@@ -63,6 +68,8 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     }
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
     quarantine.note_exit(driver.sickness(), evicted.has_value(), Time::clock::now());
+    if (was_sick || quarantine.exclusion(Time::clock::now()))
+      keep_quarantine(options.directory, quarantine);
     if (evicted) {
       reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
       options.hints = driver.peers();

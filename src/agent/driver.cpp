@@ -235,6 +235,10 @@ std::uint64_t Driver::run_id() const {
   return machine_.value().status(Status::Scope::kMachine).run;
 }
 
+bool Driver::was_seated() const {
+  return machine_ && machine_->status(Status::Scope::kMachine).pod;
+}
+
 Eviction Driver::eviction() const { return {machine_.value().status().job_save}; }
 
 void Driver::on_joined(bool founder) {

@@ -36,10 +36,11 @@ class Driver {
 
   // The addresses of some machines that were in the run.
   std::vector<std::string> peers() const;
-  StoreId store() const { return control_->store(); }        // once it has joined one
-  bool was_abandoned() const { return was_abandoned_; }      // that store, for another
-  std::optional<JobId> job() const;                          // if it has come to a run
-  std::uint64_t run_id() const;                              // only if it has a job
+  StoreId store() const { return control_->store(); }    // once it has joined one
+  bool was_abandoned() const { return was_abandoned_; }  // that store, for another
+  std::optional<JobId> job() const;                      // if it has come to a run
+  std::uint64_t run_id() const;                          // only if it has a job
+  bool was_seated() const;
   Eviction eviction() const;                                 // if `run` gave no ending
   const std::string& sickness() const { return sickness_; }  // as in effect::Exit
 

@@ -435,7 +435,7 @@ void PodMember::think() {
   if ((orders_.standing.all_running || is_idle) && term_->has_orders)
     publication_store_.keep_mirrored();
   copier_.sweep();
-  hang_watch_.think(orders_.has_an_idle_seat);
+  hang_watch_.think(orders_);
   report();
   if (term_->leader) lead();
   change_view_if_needed();
@@ -489,6 +489,7 @@ void PodMember::report() {
   report.decisions = context_.decisions;
   report.draining_for = context_.now - context_.draining_since.value_or(context_.now);
   report.has_an_idle_seat = hang_watch_.has_an_idle_seat();
+  report.has_a_second_try = hang_watch_.has_a_second_try();
   report.paused_for = context_.paused_for;
   if (term_->orders_sent_at) report.echo = *term_->orders_sent_at + since_last_orders();
   report.logged.resize(orders_.limits.size());

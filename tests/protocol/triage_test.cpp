@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixtures.hpp"
+#include "protocol/membership/casualties.hpp"
 #include "protocol/membership/lag_meter.hpp"
 #include "protocol/membership/quarantine.hpp"
 #include "protocol/messages/keys.hpp"
@@ -42,7 +43,7 @@ class SickMachine : public testing::Test {
   }
   void follow(Symptom symptom, std::uint64_t place) {
     PodView view = view_of({3, 4, 5});
-    view.casualty = {symptom, place, {{machine(9).address, 1}}, {machine(9).address}};
+    view.casualties = {{symptom, place, {{machine(9).address, 1}}, {machine(9).domain}}};
     enter(view);
   }
 
@@ -90,6 +91,53 @@ TEST_F(SickMachine, LetsASuperstepRunThatWasEndedOnce) {
   EXPECT_FALSE(triage_.has_a_symptom());
   triage_.note_hang(Rank{4}, after_round(8), 1h);
   EXPECT_EQ(judge(), "m3 m5 m5");
+}
+
+TEST_F(SickMachine, RemembersAHangThroughOtherSymptoms) {
+  enter(view_of({3, 4, 4}));
+  for (const std::uint64_t round : {7, 8}) {
+    triage_.note_hang(Rank{4}, after_round(round), 1h);
+    judge();
+  }
+  die(7);
+  for (const std::uint64_t round : {7, 8}) triage_.note_hang(Rank{4}, after_round(round), 1h);
+  EXPECT_FALSE(triage_.has_a_symptom());
+}
+
+TEST_F(SickMachine, RemembersAWitnessThroughADeathAtAnEarlierPlace) {
+  follow(Symptom::kDeath, 8);
+  EXPECT_EQ(die(7), "m3 m4 m5");
+  EXPECT_EQ(die(8), "");
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
+}
+
+TEST_F(SickMachine, BlamesTheJobForNoPlaceThatItHasPassedSince) {
+  follow(Symptom::kDeath, 7);
+  EXPECT_EQ(die(90), "m3 m4 m5");
+  EXPECT_EQ(die(7), "m3 m5 m5");
+}
+
+TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathAtOnePlaceHoweverLate) {
+  EXPECT_EQ(die(7), "m3 m4 m5");
+  context_.now += 1h;
+  EXPECT_EQ(die(7), "m3 m5 m5");
+}
+
+TEST_F(SickMachine, IsOneWitnessWithTheOtherAgentsOfItsHost) {
+  die(7);
+  context_.self.address = "another port";
+  EXPECT_NE(die(7), "");
+  EXPECT_FALSE(context_.verdict);
+}
+
+TEST_F(SickMachine, IsForgottenOnceItsPodHasSavedBeyondThePlace) {
+  PodView view;
+  for (const std::uint64_t place : {6, 7}) remember({Symptom::kHang, place}, view);
+  remember({Symptom::kBadDisk, 0}, view);
+  forget_casualties_before({.position = after_round(7)}, view);
+  EXPECT_EQ(view.casualties.size(), 2);
+  EXPECT_TRUE(has_hung_since({.position = after_round(7)}, view));
+  EXPECT_FALSE(has_hung_since({.position = after_round(8)}, view));
 }
 
 TEST_F(SickMachine, IsSeatedOnlyByAPodThatStandsStill) {
@@ -141,6 +189,18 @@ TEST(Quarantine, GrowsWithEachRelapseAndIsForgotten) {
     quarantine.note_exit("", true, now);
   }
   EXPECT_EQ(quarantine.exclusion(now).value().left, 30s);
+}
+
+TEST(Quarantine, OutlastsIdlenessAndItsAgent) {
+  Quarantine quarantine;
+  const Time now = Time() + 5h;
+  quarantine.note_exit("its workers die", true, Time());
+  quarantine.note_idleness(now);
+  Quarantine heir;
+  heir.inherit(quarantine.legacy(now).value(), Time());
+  EXPECT_EQ(heir.exclusion(Time()).value().left, 0s);
+  heir.note_exit("its workers die", true, Time());
+  EXPECT_EQ(heir.exclusion(Time()).value().left, 120s);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ std::vector<std::string> reserved_names(FolderUse use) {
   } else {
     names.insert(names.end(), {kRecordFile, migration::kInterimRecordFile, kReserveFile,
                                kLedgersFolder, kSavesFolder, kCausesFolder, kControlFolder,
-                               kReportFile, kReportDraftFile, kAssignmentFile});
+                               kReportFile, kReportDraftFile, kAssignmentFile, kSicknessFile});
   }
   for (const std::string& name : std::vector(names)) {
     names.push_back(name + std::string(kTemporarySuffix));

@@ -26,6 +26,7 @@ inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kLedgersFolder = "ledgers";
 inline constexpr const char* kLedgerPrefix = "inputs-of-";  // of the files in it
 inline constexpr const char* kCausesFolder = ".polder-causes";
+inline constexpr const char* kSicknessFile = ".polder-sickness";
 inline constexpr const char* kSavesFolder = "saves";
 inline constexpr const char* kAssignmentFile = "assignment";
 inline constexpr const char* kUnreadOutputFile = "unread-output";

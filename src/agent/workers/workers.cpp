@@ -143,10 +143,13 @@ std::uint64_t Workers::memory_bytes() const {
   return bytes;
 }
 
+// The cause may be this machine's alone, so it is judged as a crash is.
 void Workers::give_up(Rank rank, std::string_view why) {
+  const input::WorkerEnded ended{.rank = rank, .how = fmt::format("could not be started: {}", why)};
   running_.erase(rank);
-  const from_worker::Fail failure{fmt::format("cannot start a worker: {}", why)};
-  asio::post(loop_, [=, this] { on_input_(input::WorkerSaid{rank, failure}); });
+  asio::post(loop_, [=, this] {
+    if (!running_.contains(rank)) on_input_(ended);
+  });
 }
 
 void Workers::stop(Rank rank) {

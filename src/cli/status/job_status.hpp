@@ -41,6 +41,9 @@ JobStatus doubt_old_reports(JobStatus job);
 // Zero for a position that is not known yet.
 Superstep superstep_at(const Position& position, Level level);
 
+// Under --join, most machines hear of only a few pods.
+inline bool is_known(const PodStatus& pod) { return !pod.view.seats.empty(); }
+
 bool is_seated(const JobStatus& job, MachineId machine);
 
 int exit_status(Outcome outcome);

@@ -17,8 +17,9 @@ void find_late_pods(const JobStatus& job, Level level, std::set<Pod>& late) {
   for (Pod first{}; index(first) < job.pods.size();) {
     const Range<Pod> group = job.shape.pods(level, first);
     Round awaited{};
-    Round sent_by_all = progress(first).sent;
+    Round sent_by_all{~std::uint64_t{0}};
     for (const Pod pod : group) {
+      if (!is_known(job.pods[index(pod)])) continue;
       const Progress at = progress(pod);
       if (at.sent > at.passed) awaited = std::max(awaited, at.sent);
       sent_by_all = std::min(sent_by_all, at.sent);
@@ -26,7 +27,7 @@ void find_late_pods(const JobStatus& job, Level level, std::set<Pod>& late) {
     for (const Pod pod : group) {
       const Progress at = progress(pod);
       const bool waits_itself = at.sent > at.passed && at.sent > sent_by_all;
-      if (at.sent < awaited && !waits_itself) late.insert(pod);
+      if (is_known(job.pods[index(pod)]) && at.sent < awaited && !waits_itself) late.insert(pod);
     }
     first = first + group.count;
   }

@@ -20,10 +20,22 @@ Json progress_json(const ShownProgress& shown) {
   return {{"start", shown.start}, {"now", shown.now}, {"end", shown.end}, {"unit", shown.unit}};
 }
 
+// A job that has yet to run lists all, or a script would find every one of no pods protected.
+std::vector<std::size_t> shown_pods(const JobStatus& job) {
+  const bool shows_all = job.state == JobState::kStarting ||
+                         (job.has_ended() && std::ranges::none_of(job.pods, is_known));
+  std::vector<std::size_t> shown;
+  for (std::size_t pod = 0; pod < job.pods.size(); ++pod) {
+    if (shows_all || is_known(job.pods[pod])) shown.push_back(pod);
+  }
+  return shown;
+}
+
 Json pods_json(const JobStatus& job) {
   Json pods = Json::array();
-  for (const PodStatus& pod : job.pods) {
-    pods.push_back({{"id", pods.size()},
+  for (const std::size_t number : shown_pods(job)) {
+    const PodStatus& pod = job.pods[number];
+    pods.push_back({{"id", number},
                     {"superstep", superstep_at(pod.position, job.shape.pod_level())},
                     {"job_superstep", superstep_at(pod.position, kJobLevel)},
                     {"saved", superstep_at(pod.saved, job.shape.pod_level())},
@@ -111,7 +123,7 @@ class Metrics {
 void add_pod_metrics(Metrics& metrics, const JobStatus& job) {
   const auto each_pod = [&](std::string_view name, std::string_view help, auto value_of) {
     metrics.declare(name, help);
-    for (std::size_t pod = 0; pod < job.pods.size(); ++pod) {
+    for (const std::size_t pod : shown_pods(job)) {
       metrics.add("pod", pod, value_of(job.pods[pod]));
     }
   };

@@ -27,8 +27,6 @@ std::vector<std::size_t> numbers(const std::vector<T>& ids) {
   return {all.begin(), all.end()};
 }
 
-bool is_known(const PodStatus& pod) { return !pod.view.seats.empty(); }
-
 std::string pod_table(const JobStatus& job) {
   constexpr std::string_view kRow = "{:>4}  {:>10}  {:>10}  {:>9}  {:<11}  {}\n";
   std::string text =

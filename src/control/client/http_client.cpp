@@ -273,6 +273,7 @@ HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Do
   transfer->set(CURLOPT_URL, url.c_str());
   if (timeout > 0s) transfer->start_timeout(timeout + lag(url));
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  transfer->set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   // One that is idle since the start is needed in a crash, when all machines call at once.
   transfer->set(CURLOPT_MAXAGE_CONN, long{kLongestIdleness / 1s});
   transfer->set(CURLOPT_SOCKOPTFUNCTION, &limit_silence);
@@ -300,8 +301,10 @@ HttpClient::Request HttpClient::call_grpc(const std::string& url, const std::str
                                           Duration timeout, Done done) {
   Request transfer = post(url, body, timeout, std::move(done));
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2_0});
-  // It differs from other requests in this, or libcurl would reuse their connections.
-  transfer->set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+  // It differs from other requests in this, or libcurl would reuse their connections. Both kinds
+  // state their versions, since the default depends on the release.
+  transfer->set(CURLOPT_SSLVERSION,
+                long{CURL_SSLVERSION_TLSv1_2} | long{CURL_SSLVERSION_MAX_TLSv1_3});
   transfer->add_header("Content-Type: application/grpc");
   transfer->add_header("TE: trailers");
   return transfer;

@@ -47,7 +47,10 @@ void OrderSender::send(const Orders::Standing& standing, const std::vector<Order
 
   Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
   orders.sent_at = context_.now.time_since_epoch();
-  for (const auto& [id, report] : reports) orders.has_an_idle_seat |= report.has_an_idle_seat;
+  for (const auto& [id, report] : reports) {
+    orders.has_an_idle_seat |= report.has_an_idle_seat;
+    orders.has_a_second_try |= report.has_a_second_try;
+  }
   if (sharing_board_.allows(context_.now, 1s)) orders.summaries = pod_summaries_.for_members();
   const bool is_repeat =
       !changed && orders.summaries.empty() && standing.all_running && standing.copies_whole;

@@ -23,10 +23,10 @@ void note_length(Duration stretch, Duration& longest) {
 
 }  // namespace
 
-void HangWatch::think(bool has_the_pod_an_idle_seat) {
+void HangWatch::think(const Orders& orders) {
   const Settings& settings = context_.settings;
   if (!settings.hung_after || !settings.protect || !looking_.allows(context_.now, kLookGap)) return;
-  has_an_idle_seat_ = false;
+  has_an_idle_seat_ = has_a_second_try_ = false;
   for (const auto& [seat, workers] : sources_.seats) {
     if (!workers.is_started()) continue;
     const std::optional<Rank> busy = find_busy_worker(seat, workers);
@@ -45,8 +45,15 @@ void HangWatch::think(bool has_the_pod_an_idle_seat) {
       continue;
     }
     const Position& position = workers.position_of(*busy);
+    if (triage_.is_second_try(position)) {
+      has_a_second_try_ = true;
+      stretch.is_the_start = false;  // or the next superstep of this length would be ended too
+      continue;
+    }
+    const bool is_awaited =
+        orders.has_an_idle_seat || is_anybody_beyond(position) || owes_cells(*busy, workers);
     const Duration awaited =
-        stretch.awaited.held(context_.now, has_the_pod_an_idle_seat || is_anybody_beyond(position));
+        stretch.awaited.held(context_.now, is_awaited && !orders.has_a_second_try);
     const Duration peers_took = context_.now - stretch.began - awaited;
     const Duration usual = std::max({peers_took, longest, decisions.longest_step});
     if (awaited > std::max(*settings.hung_after, kFarLonger * usual))
@@ -63,19 +70,34 @@ std::optional<Rank> HangWatch::find_busy_worker(Seat seat, const SeatWorkers& wo
     if (sources_.reads.holds_up(rank) || sources_.causes.holds_up(rank)) continue;
     const Position& position = workers.position_of(rank);
     if ((!has_arrived && position.ordinal() == slowest) ||
-        sources_.read_server.awaits(rank, position.levels.back().sent))
+        sources_.read_server.awaits(rank, position.levels.back().sent) || owes_cells(rank, workers))
       return rank;
   }
   return std::nullopt;
 }
 
-// Other pods often wait for one that has more to do. They count only for want of nearer peers.
+bool HangWatch::owes_cells(Rank rank, const SeatWorkers& workers) const {
+  bool any = false;
+  for (const Level level : context_.settings.shape.levels())
+    any =
+        any || sources_.read_server.awaits_cells(rank, level, workers.exchange(level).delivered());
+  return any;
+}
+
+// Another pod counts only once all of its workers wait.
 bool HangWatch::is_anybody_beyond(const Position& position) const {
-  if (context_.settings.shape.sizes.back() > 1)
-    return sources_.pods.own().spread.fastest.ordinal() > position.ordinal();
-  return std::ranges::any_of(sources_.pods.summaries(), [&](const Summary& pod) {
-    const Position& fastest = pod.spread.fastest;
-    return !fastest.levels.empty() && fastest[kJobLevel].sent > position[kJobLevel].sent;
+  const Shape& shape = context_.settings.shape;
+  const Summary& own = sources_.pods.own();
+  if (shape.sizes.back() > 1 && own.spread.fastest.ordinal() > position.ordinal()) return true;
+  return std::ranges::any_of(sources_.pods.summaries(), [&](const Summary& other) {
+    const Position& slowest = other.spread.slowest;
+    if (other.pod == own.pod || slowest.levels.empty()) return false;
+    for (const Level level : shape.levels()) {
+      if (shape.pods(level, own.pod).contains(other.pod) &&
+          slowest[level].sent > position[level].sent)
+        return true;
+    }
+    return other.standing.condition.done;
   });
 }
 

@@ -25,10 +25,12 @@ class HangWatch {
       : context_(context), triage_(triage), sources_(sources) {}
 
   void enter_view() { stretches_.clear(); }
-  void think(bool has_the_pod_an_idle_seat);
+  void think(const Orders& orders);
 
   // One whose workers are done, or all wait for something.
   bool has_an_idle_seat() const { return has_an_idle_seat_; }
+  // Of a superstep that was ended as hung. To end any worker of the pod would end that again.
+  bool has_a_second_try() const { return has_a_second_try_; }
 
  private:
   // For which a seat has computed without a break.
@@ -40,6 +42,7 @@ class HangWatch {
   };
 
   std::optional<Rank> find_busy_worker(Seat seat, const SeatWorkers& workers) const;
+  bool owes_cells(Rank rank, const SeatWorkers& workers) const;
   bool is_anybody_beyond(const Position& position) const;
 
   Context& context_;
@@ -47,6 +50,7 @@ class HangWatch {
   Sources sources_;
   std::map<Seat, Stretch> stretches_;
   bool has_an_idle_seat_ = false;
+  bool has_a_second_try_ = false;
   Throttle looking_;
 };
 

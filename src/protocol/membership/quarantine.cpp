@@ -40,4 +40,15 @@ std::optional<Exclusion> Quarantine::exclusion(Time now) const {
   return Exclusion{reason_, std::max(until_, now) - now};
 }
 
+std::optional<Quarantine::Legacy> Quarantine::legacy(Time now) const {
+  const std::optional<Exclusion> present = exclusion(now);
+  return present ? std::optional(Legacy{*present, term_}) : std::nullopt;
+}
+
+void Quarantine::inherit(Legacy legacy, Time now) {
+  reason_ = std::move(legacy.exclusion.reason);
+  until_ = now + legacy.exclusion.left;
+  term_ = legacy.term;
+}
+
 }  // namespace polder

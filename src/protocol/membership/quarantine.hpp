@@ -14,8 +14,20 @@ class Quarantine {
   // `sickness` is as in effect::Exit. One that is evicted again and again is sick too.
   void note_exit(std::string sickness, bool was_evicted, Time now);
 
+  // It has had no seat since its last exit, which is no sign that it is well.
+  void note_idleness(Time now) { until_ = std::max(until_, now); }
+
   // None once it has long been well.
   std::optional<Exclusion> exclusion(Time now) const;
+
+  // For an agent that takes this one's place, and whose clock may be another.
+  struct Legacy {
+    Exclusion exclusion;
+    Duration term{};
+    POLDER_FIELDS(exclusion, term)
+  };
+  std::optional<Legacy> legacy(Time now) const;
+  void inherit(Legacy legacy, Time now);
 
  private:
   std::string reason_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/casualties.hpp"
+
 namespace polder {
 namespace {
 
@@ -12,8 +14,9 @@ constexpr std::size_t kMostRefitsThatCount = 6;
 void RankMover::think(const Save& base, bool has_printed_all) {
   std::optional<Change> change = needed_move();
   // Ranks that go back to a spare gain only speed, which a rollback would cost. But a pod that
-  // lacks a domain cannot wait for its next save.
-  const bool is_worth_a_rollback = change && (change->drained || domains_ < kDomains);
+  // lacks a domain cannot wait for its next save, unless it has promised a superstep its time.
+  const bool cannot_wait = domains_ < kDomains && !has_hung_since(base, view_);
+  const bool is_worth_a_rollback = change && (change->drained || cannot_wait);
   const SaveScheduler::Move move =
       is_worth_a_rollback ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
   const Duration waited =

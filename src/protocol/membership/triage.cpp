@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/membership/casualties.hpp"
 #include "protocol/membership/quarantine.hpp"
 
 namespace polder {
@@ -25,13 +26,6 @@ std::string describe(Rank rank, const Position& last_round, std::string_view fat
           : fmt::format(" and {} of its pod", index(last_round.levels.back().superstep));
   return fmt::format("rank {}, in or just after superstep {} of the job{}, {}", index(rank),
                      index(last_round[kJobLevel].superstep), in_pod, fate);
-}
-
-// Unlike a position's ordinal, this is the same whether or not a save has followed the last round.
-std::uint64_t place_of(const Position& position) {
-  std::uint64_t rounds = 0;
-  for (const Progress& level : position.levels) rounds += index(level.sent);
-  return rounds;
 }
 
 }  // namespace
@@ -58,23 +52,25 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
   if (!context_.settings.protect)
     return context_.conclude(Outcome::kHalted, what + ", and protection is off");
 
-  std::vector<Time>& deaths = deaths_[symptom];
-  const bool condemns = strike(deaths, context_.now) >= strikes_for(symptom) || context_.was_sick;
-  finding_ = {symptom, place_of(position), what, condemns};
+  // Those at one place count however long it takes to get there.
+  const std::uint64_t place = place_of(position);
+  const std::size_t here = casualty_so_far(symptom, place).times[context_.self.address] + 1;
+  const std::size_t strikes = std::max(here, strike(deaths_[symptom], context_.now));
+  finding_ = {symptom, place, what, strikes >= strikes_for(symptom) || context_.was_sick};
 }
 
-// At its second try, a superstep may take as long as it likes.
 void Triage::note_hang(Rank rank, const Position& position, Duration length) {
-  const std::uint64_t place = place_of(position);
-  if (finding_ || !casualty_so_far(Symptom::kHang, place).times.empty()) return;
+  if (finding_ || is_second_try(position)) return;
   const std::string fate = fmt::format("kept the others waiting for {:.0f} s", seconds(length));
-  finding_ = {Symptom::kHang, place, describe(rank, position, fate)};
+  finding_ = {Symptom::kHang, place_of(position), describe(rank, position, fate)};
+}
+
+bool Triage::is_second_try(const Position& position) const {
+  return !casualty_so_far(Symptom::kHang, place_of(position)).times.empty();
 }
 
 Casualty Triage::casualty_so_far(Symptom symptom, std::uint64_t place) const {
-  const std::optional<Casualty>& last = context_.roster->view(pod_).casualty;
-  return last && last->symptom == symptom && last->place == place ? *last
-                                                                  : Casualty{symptom, place};
+  return casualty_at(context_.roster->view(pod_), symptom, place);
 }
 
 std::optional<Change> Triage::judge(ViewChanger& view_changer) {
@@ -85,7 +81,7 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
   const std::uint32_t times = ++casualty.times[context_.self.address];
   // A relapse says nothing of the job, and neither does a stray kill.
   if (!context_.was_sick && (condemns || symptom == Symptom::kDeath))
-    casualty.witnesses.insert(context_.self.address);
+    casualty.witnesses.insert(context_.self.domain);
   const bool is_the_jobs = casualty.witnesses.size() > 1;
   const std::optional<bool> moves = condemns && !is_the_jobs ? can_be_spared(view_changer) : false;
   if (!moves) return std::nullopt;

@@ -15,6 +15,8 @@ class Triage {
   void enter_view();
   void note_death(const input::WorkerEnded& ended, const Position& position);
   void note_hang(Rank rank, const Position& position, Duration length);
+  // A worker was ended as hung there, so the superstep may now take as long as it likes.
+  bool is_second_try(const Position& position) const;
   bool has_a_symptom() const { return finding_ || !context_.disk_failure.empty(); }
 
   // The change of view that a symptom calls for. None while it looks for a spare, or if it

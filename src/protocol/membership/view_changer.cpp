@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "model/codec.hpp"
+#include "protocol/membership/casualties.hpp"
 #include "protocol/membership/stragglers.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -62,12 +63,10 @@ std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<M
 
 PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,
                   bool is_another_stranded) {
-  PodView next{view.number + 1,
-               view.seats,
-               change.drained,
-               view.rollbacks + (change.fault.empty() ? 0 : 1),
-               change.casualty ? change.casualty : view.casualty,
-               change.fault};
+  PodView next{view.number + 1, view.seats,
+               change.drained,  view.rollbacks + (change.fault.empty() ? 0 : 1),
+               view.casualties, change.fault};
+  if (change.casualty) remember(*change.casualty, next);
   next.evicted = change.evicted;
   next.swap = change.swap.value_or(Swap{view.swap.in_a_row});
   std::vector<Member> staying = machines_of(view);
@@ -254,6 +253,7 @@ void ViewChanger::propose(const Change& change, const Save& base) {
   if (change.drained && includes(next.seats, change.drained->id)) return;  // its spare is gone
   const bool is_behind = view.base && ordinal(*view.base) > ordinal(base);
   next.base = is_behind ? view.base : base;
+  forget_casualties_before(base, next);
   const std::string key = context_.directory.view_key(pod_);
   Transaction transaction{{{key, index(view.number)}}, {{key, encode(next).header}}, {}};
   for (const Member& member : machines_of(next)) {

@@ -164,12 +164,13 @@ struct Report {
   Burden burden;
   JobDecisions decisions;
   bool waits = false;             // for a round above the pod
-  bool has_an_idle_seat = false;  // as in HangWatch
+  bool has_an_idle_seat = false;  // these two as in HangWatch
+  bool has_a_second_try = false;
   Duration draining_for{};
   Duration paused_for{};         // in all its life
   std::optional<Duration> echo;  // `sent_at` of its last orders, plus the time since they came
   POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, has_an_idle_seat,
-                paused_for, echo, draining_for)
+                has_a_second_try, paused_for, echo, draining_for)
 };
 
 // One pod as the other pods see it.
@@ -283,7 +284,9 @@ struct Orders {
   std::optional<Position> slowest;  // of the pod's workers, for the same people
   Duration sent_at{};               // by the leader's clock
   bool has_an_idle_seat = false;    // the pod
-  POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat)
+  bool has_a_second_try = false;
+  POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat,
+                has_a_second_try)
 };
 
 // A view that the store has committed, passed on in case the receiver's watch is behind.

@@ -174,12 +174,12 @@ enum class Symptom : std::uint8_t {
   kBadDisk,
 };
 
-// The last symptom that a pod has had, and who else has had it at the same place of the program.
+// A symptom that a pod has had, and all who have had it at the same place of the program.
 struct Casualty {
   Symptom symptom{};
   std::uint64_t place = 0;
   std::map<std::string, std::uint32_t> times;  // by address, which outlasts a machine's id
-  std::set<std::string> witnesses;             // of those, the ones that speak against the job
+  std::set<std::string> witnesses;             // the domains of those that speak against the job
   POLDER_FIELDS(symptom, place, times, witnesses)
 };
 
@@ -196,14 +196,15 @@ struct PodView {
   std::vector<Member> seats;      // a machine may fill several; the first one leads the pod
   std::optional<Member> leaving;  // gave up its seats, but still hands out its copies
   std::uint32_t rollbacks = 0;    // views so far that a fault caused
-  std::optional<Casualty> casualty;
+  // At places that the pod may have to pass again.
+  std::vector<Casualty> casualties;
   std::string fault;         // what caused this view, if it was not planned
   std::optional<Save> base;  // as its proposer knew it, in case all who did are lost
   Swap swap;
   // Since the pod last needed no former member. They may only have stalled, or have left before
   // `leaving`, and then hand out their copies too.
   std::vector<Member> evicted;
-  POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualty, fault, base, swap)
+  POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualties, fault, base, swap)
 };
 
 // The cause log that a resume replays.

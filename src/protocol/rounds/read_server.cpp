@@ -9,6 +9,7 @@ namespace {
 
 // Its asker is then told that there is no answer yet. A query that still matters comes again.
 constexpr Duration kDemandLapses = 1s;
+constexpr Duration kReaderIsGone = 5 * kDemandLapses;
 
 }  // namespace
 
@@ -55,6 +56,7 @@ bool ReadServer::demand(const Query& query, std::uint64_t first_ticket) {
       if (!is_running_(lookup.owner)) return false;
       context_.emit(effect::TellWorker{
           lookup.owner, to_worker::Demand{lookup.round, lookup.space, ticket, lookup.spans}});
+      note_unanswered(lookup);
       waits = true;
       continue;
     }
@@ -75,11 +77,38 @@ bool ReadServer::demand(const Query& query, std::uint64_t first_ticket) {
 bool ReadServer::awaits(Rank owner, Round round) const {
   const auto last = last_demands_.find(owner);
   return last != last_demands_.end() && last->second.first < round &&
-         context_.now - last->second.second < 5 * kDemandLapses;
+         context_.now - last->second.second < kReaderIsGone;
+}
+
+void ReadServer::note_unanswered(const Lookup& lookup) {
+  const Time now = context_.now;
+  std::vector<Unanswered>& demands = unanswered_[lookup.owner];
+  std::erase_if(demands, [&](const Unanswered& one) { return now - one.last >= kReaderIsGone; });
+  const auto same = std::ranges::find_if(demands, [&](const Unanswered& one) {
+    return one.lookup.level == lookup.level && one.lookup.round == lookup.round &&
+           one.lookup.space == lookup.space;
+  });
+  if (same != demands.end()) {
+    same->last = now;
+  } else {
+    demands.push_back({{lookup.owner, lookup.level, lookup.round, lookup.space}, now, now});
+  }
+}
+
+// An owner that is read much has some fresh demand at nearly any moment.
+bool ReadServer::awaits_cells(Rank owner, Level level, Round delivered) const {
+  const auto demands = unanswered_.find(owner);
+  if (demands == unanswered_.end()) return false;
+  return std::ranges::any_of(demands->second, [&](const Unanswered& one) {
+    return one.lookup.level == level && one.lookup.round <= delivered &&
+           one.last - one.first >= kDemandLapses && context_.now - one.last < kReaderIsGone &&
+           awaits_owner(one.lookup);
+  });
 }
 
 void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
   last_demands_.erase(owner);
+  unanswered_[owner].clear();
   for (Waiting& one : demanding_) {
     const std::uint64_t lookup = reveal.ticket - one.first_ticket;
     if (lookup < one.query.lookups.size()) one.cells[lookup] = reveal.cells;

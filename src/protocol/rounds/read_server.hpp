@@ -26,6 +26,8 @@ class ReadServer {
   void work();  // call it in every turn
   // Whether readers keep asking that worker in vain for a round before this one.
   bool awaits(Rank owner, Round round) const;
+  // The same for cells that it has withheld, in a round up to the last that it was given.
+  bool awaits_cells(Rank owner, Level level, Round delivered) const;
 
  private:
   struct Waiting {
@@ -36,6 +38,13 @@ class ReadServer {
     std::map<std::size_t, Blob> cells;  // of fields, by lookup
   };
 
+  struct Unanswered {
+    Lookup lookup;  // without its spans
+    Time first;
+    Time last;
+  };
+
+  void note_unanswered(const Lookup& lookup);
   std::optional<Window> window_of(const Lookup& lookup) const;
   bool awaits_owner(const Lookup& lookup) const;
   bool awaits_owners(const Waiting& one) const;
@@ -52,7 +61,8 @@ class ReadServer {
   std::deque<Waiting> waiting_;
   std::vector<Waiting> demanding_;
   std::map<Rank, std::pair<Round, Time>> last_demands_;
-  ReadSize answered_;  // in this turn
+  std::map<Rank, std::vector<Unanswered>> unanswered_;  // for cells, since the owner last sent any
+  ReadSize answered_;                                   // in this turn
   Time turn_;
   std::uint64_t next_ticket_ = 1;
 };

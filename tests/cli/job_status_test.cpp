@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/status/laggards.hpp"
+#include "cli/status/status_json.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/status/time_account.hpp"
 
@@ -54,6 +55,18 @@ class Merging : public testing::Test {
 
   std::vector<MachineStatus> machines_;
 };
+
+TEST_F(Merging, SaysNothingOfAPodThatItDoesNotKnow) {
+  opinion(3, 0) = {};
+  opinion(3, 1).position = position(3, 2, 30);
+  machines_[3].report.workers.push_back({.rank = Rank{3}, .quiet = 1min});
+  const JobStatus seen = merge({machines_[3]}, false, true);
+  const Json json = status_json(seen);
+  ASSERT_EQ(json["pods"].size(), 1);
+  EXPECT_EQ(json["pods"][0]["id"], 1);
+  EXPECT_THAT(laggards_of(seen).pods, ElementsAre());
+  EXPECT_THAT(status_metrics(seen), testing::Not(HasSubstr("pod=\"0\"")));
+}
 
 TEST_F(Merging, TakesEachPodFromItsLeader) {
   opinion(3, 1).position = position(2, 2, 30);

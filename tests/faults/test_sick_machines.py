@@ -2,13 +2,14 @@
 
 import os
 import pathlib
+import resource
 import signal
 import time
 
 import pytest
 
 from faults.agents import Agents
-from faults.injuries import members, polder, wait_until_protected, wait_until_whole
+from faults.injuries import members, polder, signal_all, wait_until_protected, wait_until_whole
 from faults.mixer import Mixer
 from local_cluster import signal_processes, wait_until
 from scripted import PYTHON_ENV, script
@@ -40,6 +41,39 @@ def test_a_machine_whose_workers_keep_dying_is_kept_out(start_mixer, pod, death)
     assert f"{sick['id']} is kept out for " in polder("status", job).stdout
     wait_until_protected(job, without=[sick])
     mixer.finish(job, printer_lost=pod == 0)
+
+
+def test_an_automatic_resume_remembers_a_sick_machine(start_mixer):
+    mixer, job = start_mixer(
+        "2x4", "--no-respawn --resume-attempts 3 --save-every job=10", machines=8
+    )
+    sick = members(wait_until_whole(job, 4, saved=10), 1)[-1]
+
+    def kill_workers(entry):
+        signal_processes([worker["pid"] for worker in entry.get("workers", [])], signal.SIGKILL)
+
+    wait_until_kept_out(job, sick, kill_workers)
+    signal_all(members(wait_until_protected(job, without=[sick]), 1), signal.SIGKILL)
+
+    def is_placed(status):
+        entry = entry_of(status, sick)
+        is_new = status["resumed_from"] and entry.get("pid") != sick["pid"]
+        return is_new and (entry.get("kept_out") or entry.get("workers"))
+
+    # If its term is over by now, one dead worker is a relapse.
+    kill_workers(entry_of(job.wait_for(is_placed, "the resume"), sick))
+    assert "SIGKILL" in wait_until_kept_out(job, sick)
+    mixer.finish(job, printer_lost=True)
+
+
+def test_a_machine_that_cannot_start_a_worker_gives_up_its_seat(start_mixer):
+    mixer, job = start_mixer("2x32", "--spares 1 --no-respawn --dead-after 10", machines=8)
+    *_, other, short = members(wait_until_whole(job, 4), 1)
+    limit = len(os.listdir(f"/proc/{short['pid']}/fd")) - 4
+    resource.prlimit(short["pid"], resource.RLIMIT_NOFILE, (limit, limit))
+    os.kill(other["workers"][0]["pid"], signal.SIGKILL)
+    wait_until_protected(job, without=[short])
+    mixer.finish(job)
 
 
 def test_a_machine_whose_disk_fails_gives_up_its_seat(start_mixer):

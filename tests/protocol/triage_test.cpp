@@ -124,8 +124,9 @@ TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathAtOnePlaceHoweverLate) {
 }
 
 TEST_F(SickMachine, IsOneWitnessWithTheOtherAgentsOfItsHost) {
-  die(7);
-  context_.self.address = "another port";
+  PodView view = view_of({3, 4, 5});
+  view.casualties = {{Symptom::kDeath, 7, {{"another port", 1}}, {machine(4).domain}}};
+  enter(view);
   EXPECT_NE(die(7), "");
   EXPECT_FALSE(context_.verdict);
 }

@@ -1,0 +1,56 @@
+"""Long work is ended at most once, and a worker that hangs is ended whoever waits for it."""
+
+import pytest
+
+from local_cluster import program, wait_until
+
+HANG = "kept the others waiting"
+
+
+@pytest.fixture
+def start_toiler(start_job, tmp_path):
+    def start(options, plot, seconds=4):
+        options += " --hung-after 2 --dead-after 10"
+        return start_job(options, program("toiler"), plot, seconds, tmp_path)
+
+    return start
+
+
+def test_two_slow_ranks_do_not_end_each_others_second_try(start_toiler):
+    job = start_toiler("--shape 6 --local 6 --spares 1", "two")
+    assert job.finish().status == 0
+    assert job.stderr.count("rank 0 toils") in (1, 2)
+    assert job.stderr.count("rank 5 toils") in (1, 2)
+
+
+def test_only_the_first_of_equally_long_supersteps_is_ended(start_toiler):
+    job = start_toiler("--shape 3 --local 3 --spares 1 --save-every job=1", "every")
+    assert job.finish().status == 0
+    assert job.stderr.count(HANG) <= 1
+
+
+def test_a_program_that_crashes_after_long_work_fails(start_toiler):
+    result = start_toiler("--shape 4 --local 4 --spares 1", "crash").finish()
+    assert result.status == 1
+    assert "SIGSEGV" in result.stderr.rpartition("failed")[2]
+
+
+@pytest.mark.long
+def test_a_machine_that_returns_waits_for_the_second_try(start_toiler):
+    """It is kept out for 30 s, and a move would wait 15 s for a save."""
+    job = start_toiler("--shape 3 --local 3", "once", seconds=55)
+    assert job.finish().status == 0
+    assert job.stderr.count("rank 0 toils") in (1, 2)
+
+
+def test_a_frozen_owner_of_an_array_on_demand_is_ended(start_toiler):
+    result = start_toiler("--shape 2x3 --local 6 --spares 1", "owner").finish()
+    assert (result.status, result.stdout) == (0, "4\n")
+    assert HANG in result.stderr
+
+
+def test_a_pod_that_hangs_as_a_whole_rolls_back(start_toiler, tmp_path):
+    job = start_toiler("--shape 2x3 --local 6 --spares 1", "pod")
+    wait_until(lambda: HANG in job.stderr, "a rollback")
+    (tmp_path / "go").mkdir()
+    assert job.finish().status == 0

@@ -1,0 +1,74 @@
+// toiler PLOT SECONDS FOLDER: ranks that work alone for so long, or hang.
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <polder/polder.hpp>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::seconds;
+using std::this_thread::sleep_for;
+
+void toil(const polder::Job& job, seconds length) {
+  std::fprintf(stderr, "rank %d toils\n", static_cast<int>(job.rank()));
+  sleep_for(length);
+}
+
+// With closed boundaries, the last rank gets to its chore while the first is still at its own.
+void toil_one_step_apart(polder::Job& job, seconds length) {
+  const auto row = job.array<double>("row", {600}, {polder::halo(1), polder::Access::kClosed});
+  for (auto& step : job.supersteps(20)) {
+    if (job.rank() == 0 && step.number() == 5) toil(job, length);
+    if (job.rank() == job.ranks() - 1 && step.number() == 6) toil(job, length);
+    const auto next = step.overwrite(row);
+    for (auto x = next.tile().begin[0]; x < next.tile().end[0]; ++x) next(x) = 1;
+  }
+}
+
+void freeze_an_owner_and_read_it(polder::Job& job, const std::filesystem::path& folder) {
+  constexpr polder::Index kCells = 4'000'000;
+  const auto table =
+      job.array<long>("table", {job.ranks() * kCells}, {{}, polder::Access::kOpenOnDemand});
+  if (job.rank() == 2) std::ofstream(folder / "owner") << getpid();
+  for (auto& step : job.supersteps(8)) {
+    if (job.rank() == 0 && step.number() == 5) {
+      sleep_for(700ms);  // so the owner is as a rule at the boundary
+      pid_t owner = 0;
+      std::ifstream(folder / "owner") >> owner;
+      if (owner > 0 && create_directory(folder / "frozen")) kill(owner, SIGSTOP);
+      job.print(std::to_string(step.get(table, 2 * kCells)));
+    }
+    const auto tile = step.overwrite(table);
+    for (auto x = tile.tile().begin[0]; x < tile.tile().end[0]; ++x) tile(x) = step.number();
+  }
+}
+
+}  // namespace
+
+int main(int, char** words) {
+  const std::string plot = words[1];
+  const seconds length(std::stoi(words[2]));
+  const std::filesystem::path folder = words[3];
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+
+  polder::Job job;
+  const auto total = job.state<long>("total");
+  if (plot == "two") toil_one_step_apart(job, length);
+  if (plot == "owner") freeze_an_owner_and_read_it(job, folder);
+  for (auto& step : job.supersteps(4)) {
+    const bool is_due =
+        plot == "every" || (step.number() == 2 && (plot == "once" || plot == "crash"));
+    if (job.rank() == 0 && is_due) toil(job, length);
+    if (job.rank() == 0 && is_due && plot == "crash") std::raise(SIGSEGV);
+    const bool is_stuck = plot == "pod" && step.number() == 2 && job.rank() >= job.ranks() / 2;
+    while (is_stuck && !exists(folder / "go")) sleep_for(50ms);
+    step.sum(total, 1L);
+  }
+}

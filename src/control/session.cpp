@@ -76,7 +76,10 @@ Session::Session(asio::io_context& loop, ControlOptions options, Handlers handle
       port_(claim_ports(loop, listen_address(options_))),
       identity_(write_identity(JobKey::load(options_.key_file).issue({host_of(own_.address)}),
                                options_.directory / "tls")),
-      http_(loop, identity_),
+      http_(loop, identity_,
+            [this](std::string_view reason) {
+              handlers_.waiting(fmt::format("the control store refuses a request: {}", reason));
+            }),
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_,

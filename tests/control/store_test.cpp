@@ -105,6 +105,13 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   EXPECT_TRUE(list(0, "key").empty());
 }
 
+TEST_F(Store, SaysWhyItRefusesARequest) {
+  start({0, 1, 2});
+  agents_[0].control->transact({.put = {{"key", std::string(11 << 20, 'x')}}}, [](bool) {});
+  await("the reason",
+        [&] { return agents_[0].waiting.find("larger than max") != std::string::npos; });
+}
+
 TEST_F(Store, CallsOpenNoSecondConnectionWhileTheFirstAwaitsItsHandshake) {
   auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
   MemberClient client(http(), address(0), StoreId{1}, [](const auto&) {});

@@ -2,7 +2,7 @@
 
 import pytest
 
-from local_cluster import program, wait_until
+from local_cluster import program, run, wait_until
 
 HANG = "kept the others waiting"
 
@@ -54,3 +54,9 @@ def test_a_pod_that_hangs_as_a_whole_rolls_back(start_toiler, tmp_path):
     wait_until(lambda: HANG in job.stderr, "a rollback")
     (tmp_path / "go").mkdir()
     assert job.finish().status == 0
+
+
+@pytest.mark.parametrize("seed", [5820003934, 5820006822])
+def test_a_simulated_owner_that_hangs_is_ended(seed):
+    faults = "drain,several drains,crash,sick machine,stop,power cut,freeze,crash of neighbours"
+    assert run(program("polder-sim"), "--seed", seed, "--jobs", 1, "--favour", faults).status == 0

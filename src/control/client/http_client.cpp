@@ -31,6 +31,10 @@ constexpr Duration kLagMemory = 2s;
 constexpr Duration kIdleBeforeProbes = 2s;
 constexpr Duration kUnansweredProbes = 3s;
 
+// Values of grpc-status. The others come with elections and faults, and pass by themselves.
+constexpr std::string_view kInvalidArgument = "3";
+constexpr std::string_view kResourceExhausted = "8";
+
 std::string server_of(const std::string& url) {
   return url.substr(0, url.find('/', url.find("//") + 2));
 }
@@ -132,6 +136,7 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
                                 (result == CURLE_SSL_CONNECT_ERROR && !is_cut_off)};
     reply.refused = result == CURLE_COULDNT_CONNECT && !is_cut_off;
     if (result == CURLE_OK && status == 200) reply.body = std::move(body_);
+    tell_if_declined();
     if (reply.body && !received_) {
       server_.answered = now();
       server_.took = now() - *started_;
@@ -150,6 +155,20 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
  private:
+  std::string header(const char* name) const {
+    curl_header* found = nullptr;
+    const CURLHcode result =
+        curl_easy_header(easy_, name, 0, CURLH_HEADER | CURLH_TRAILER, -1, &found);
+    return result == CURLHE_OK ? found->value : "";
+  }
+
+  void tell_if_declined() {
+    const std::string status = header("grpc-status");
+    if (!client_.declined_ || (status != kInvalidArgument && status != kResourceExhausted)) return;
+    const auto [reason, is_new] = client_.reasons_told_.insert(header("grpc-message"));
+    if (is_new) client_.declined_(*reason);
+  }
+
   void leave() {
     is_opening_ = false;
     timeout_.cancel();
@@ -207,12 +226,13 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   std::string body_;
 };
 
-HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity)
+HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity, Received declined)
     : loop_(loop),
       epoll_(loop, checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(loop),
       multi_(curl_multi_init(), curl_multi_cleanup),
-      admission_(loop) {
+      admission_(loop),
+      declined_(std::move(declined)) {
   identity_.use_certificate_file(identity.certificate, asio::ssl::context::pem);
   identity_.use_private_key_file(identity.private_key, asio::ssl::context::pem);
   identity_.load_verify_file(identity.authority);

@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,7 +37,8 @@ class HttpClient {
   using Done = std::function<void(HttpReply)>;
   using Received = std::function<void(std::string_view)>;
 
-  HttpClient(asio::io_context& loop, const IdentityFiles& identity);
+  // `declined` hears once of each reason for which a server refuses gRPC calls as too much for it.
+  HttpClient(asio::io_context& loop, const IdentityFiles& identity, Received declined = {});
   ~HttpClient();
 
   asio::io_context& loop() const { return loop_; }
@@ -82,6 +84,8 @@ class HttpClient {
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
   std::map<std::string, Server> servers_;  // by the start of their URLs
   Timer admission_;
+  Received declined_;
+  std::set<std::string> reasons_told_;
 };
 
 }  // namespace polder::control

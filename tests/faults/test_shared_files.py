@@ -79,7 +79,7 @@ EACH_KIND = """
     for step in job.supersteps(4):
         turn = (step.number, job.rank)
         if turn == (0, 3):
-            for name in "overwritten", "extended", "edited", "removed", "renamed", "read":
+            for name in "overwritten", "extended", "edited", "removed", "renamed", "read", "blind":
                 write(name, "first")
             assert Path("overwritten").read_text() == "first"
             assert os.path.getsize("removed") == 5
@@ -106,7 +106,7 @@ EACH_KIND = """
         if turn == (1, 4):
             write("edited", "T", "r+", at=4)
         if turn == (1, 0):
-            for name in "overwritten", "made-later", "frame-1", "by-child", "emptied/new":
+            for name in "overwritten", "made-later", "frame-1", "by-child", "emptied/new", "blind":
                 write(name, "later")
             write("extended", ", later", "a")
             write("edited", "F", "r+")
@@ -140,7 +140,7 @@ def test_each_later_change_stands_through_two_replays(folder):
         )
         folder.crash()
     folder.open("go")
-    later = "overwritten swapped made-later frame-1 by-child emptied/new read held".split()
+    later = "overwritten swapped made-later frame-1 by-child emptied/new read held blind".split()
     assert folder.finish() == {
         **dict.fromkeys(later, "later"),
         **dict.fromkeys(["new-name", "published/part", "emptied/own"], "first"),
@@ -199,7 +199,8 @@ def test_a_part_that_was_never_written_is_written_behind_a_pod_that_ran_ahead(fo
     assert folder.finish() == {"table": "05"}
 
 
-def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(folder):
+@pytest.fixture
+def reads_a_version_that_is_gone(folder):
     body = """
         for step in job.supersteps(5):
             if (step.number, job.rank) in [(0, 3), (1, 0), (3, 0)]:
@@ -209,9 +210,22 @@ def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(folder):
             if step.number == 4:
                 gate("go")
     """
-    job = folder.start(body)
+    folder.start(body)
     folder.await_gate("go")
     folder.crash()
+    return body
+
+
+@pytest.mark.xfail(strict=True, reason="old versions of a file are not kept")
+def test_a_replay_reads_a_version_that_is_gone(folder, reads_a_version_that_is_gone):
+    folder.open("go")
+    assert folder.finish() == {"table": "superstep 3", "copy": "superstep 1"}
+
+
+def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(
+    folder, reads_a_version_that_is_gone
+):
+    job, body = folder.job, reads_a_version_that_is_gone
     assert job.finish().status == 1
     assert f"a replay needs {folder.path}/out/table as it was" in job.stderr
     folder.open("go")
@@ -219,10 +233,13 @@ def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(folder):
     assert folder.finish() == {"table": "superstep 3", "copy": "superstep 1"}
 
 
-def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_is_right(folder):
-    body = """
+def change_in_the_middle_of_a_repeat(folder, has_versions):
+    """Only a file with several versions is itself written again."""
+    body = f"""
         for step in job.supersteps(6):
             if (step.number, job.rank) == (4, 3):
+                if {has_versions}:
+                    write("table", "a guess")
                 with open("table", "w") as table:
                     table.write("first")
                     if os.path.exists("../crashed"):
@@ -240,6 +257,20 @@ def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_i
     folder.crash()
     folder.await_gate("close", ranks=1)
     folder.open("go")
+    return job, body
+
+
+NO_LOCK = pytest.mark.xfail(strict=True, reason="a sound pod does not wait for a replay")
+
+
+@pytest.mark.parametrize("has_versions", [False, pytest.param(True, marks=NO_LOCK)])
+def test_a_first_change_in_the_middle_of_a_repeat_stands(folder, has_versions):
+    change_in_the_middle_of_a_repeat(folder, has_versions)
+    assert folder.finish() == {"table": "later"}
+
+
+def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_is_right(folder):
+    job, body = change_in_the_middle_of_a_repeat(folder, has_versions=True)
     assert job.finish().status == 1
     assert f"{folder.path}/out/table may be wrong" in job.stderr
     assert job.status()["saved"] == 3

@@ -19,10 +19,28 @@ std::vector<std::string> folders_above(std::string name) {
 bool was_removed_from_outside(const Notebook& notebook, const std::string& name) {
   const auto is_removed = [&](const std::string& one) {
     return any(notebook.notes_on(one),
-               [](const Author&, const Note& note) { return note.has_removed; });
+               [](const Author&, const Note& note) { return note.first_removal.has_value(); });
   };
   return !is_removed(name) && std::ranges::none_of(folders_above(name), is_removed) &&
          !stamp_of_link(name);
+}
+
+// A power cut can leave a file shorter than any change has.
+bool is_intact(const Notes& notes, const std::string& name) {
+  const std::optional<FileStamp> stamp = stamp_of_link(name);
+  return stamp && any(notes, [&](const Author&, const Note& note) {
+           return note.has_written && (!stamp->is_file() || note.holder != Holder::kNobody ||
+                                       note.size_left.value_or(0) <= stamp->size);
+         });
+}
+
+bool is_held_by(const Notes& notes, Holder holder) {
+  return any(notes, [&](const Author&, const Note& note) { return note.holder == holder; });
+}
+
+bool any_on_or_within(const Notebook& notebook, const std::string& name, const auto& test) {
+  const auto has_one = [&](const Notes& notes) { return any(notes, test); };
+  return has_one(notebook.notes_on(name)) || notebook.any_within(name, has_one);
 }
 
 }  // namespace
@@ -57,10 +75,18 @@ bool Judge::stands_after(const Moment& own, const Author& author,
 
 bool Judge::is_followed(const Notes& notes) const {
   return any(notes, [&](const Author& author, const Note& note) {
-    const Moment* const end = end_of_standing(author);
-    return stands_after(moment_, author, note.last) &&
-           (end == nullptr || note.first.stretch < end->stretch);
+    return stands_after(moment_, author, note.last) && begins_with_standing_change(author, note);
   });
+}
+
+bool Judge::begins_with_standing_change(const Author& author, const Note& note) const {
+  const Moment* const end = end_of_standing(author);
+  return end == nullptr || note.first.boundaries < end->boundaries;
+}
+
+bool Judge::has_ended_stretch() const {
+  return !worker_.has_observed &&
+         (worker_.is_on_way_back || notebook_.has_ended({run_.id, worker_.rank}, moment_.stretch));
 }
 
 bool Judge::is_repeat(const std::string& name) const {
@@ -86,10 +112,23 @@ bool Judge::is_outdone(const std::string& name, Kind kind) const {
 }
 
 // Names that a rename has joined share one fate, and so does all that is in a folder which this pod
-// is yet to rename or remove. A replay cannot tell which of a shared file's appends it has made.
-bool Judge::is_overtaken(const std::string& name) const {
+// is yet to rename or remove. A replay cannot tell which of a shared file's appends it has made,
+// nor write again what other pods had put into a file that it has since renamed or removed.
+bool Judge::is_overtaken(const std::string& name, Kind kind) const {
+  const auto is_of_other_pod = [&](const Author& author, const Note& note) {
+    return !is_mate(author.rank) && note.has_written && begins_with_standing_change(author, note);
+  };
+  const auto carries_off = [&](const Author& author, const Note& note) {
+    return is_mate(author.rank) && author.run == run_.id && note.first_removal &&
+           note.replaced.value().stretch >= worker_.now.stretch &&
+           notebook_.has_ended(author, std::max(*note.first_removal, worker_.now.stretch));
+  };
   bool is_shared = false;
-  bool is_appended_to = false;
+  // Fortran appends by a seek to the end.
+  bool is_appended_to =
+      kind == Kind::kEdit && !any(notebook_.notes_on(name), [](const Author&, const Note& note) {
+        return note.has_edited_within;
+      });
   std::set<std::string> seen{name};
   for (std::vector unvisited{name}; !unvisited.empty();) {
     const std::string next = std::move(unvisited.back());
@@ -100,8 +139,11 @@ bool Judge::is_overtaken(const std::string& name) const {
     if (is_followed(notebook_.notes_on(next)) ||
         notebook_.any_within(next, [&](const Notes& notes) { return is_followed(notes); }))
       return true;
+    if (any(notebook_.notes_on(next), carries_off) &&
+        any_on_or_within(notebook_, next, is_of_other_pod))
+      return true;
     for (const auto& [author, note] : notebook_.notes_on(next)) {
-      is_shared |= end_of_standing(author) == nullptr;
+      is_shared |= is_of_other_pod(author, note);
       is_appended_to |= note.has_appended;
       std::ranges::for_each(note.renamed_with, visit);
     }
@@ -113,7 +155,73 @@ bool Judge::is_overtaken(const std::string& name) const {
       }
     }
   }
-  return is_shared && is_appended_to && !worker_.is_on_way_back;
+  return is_shared && is_appended_to;
+}
+
+bool Judge::is_filled(const std::string& name) const {
+  const Stretch start = worker_.start.stretch;
+  return any_on_or_within(notebook_, name, [&](const Author& author, const Note& note) {
+    return is_mate(author.rank) && note.has_written &&
+           (note.first_in_loop.value_or(start) < start || note.holder == Holder::kWorker);
+  });
+}
+
+// For the way back: whether the change would destroy what supersteps before the save have written,
+// or merely make a file anew that others may be reading.
+bool Judge::is_saved(const std::string& name, Kind kind) const {
+  const Notes& notes = notebook_.notes_on(name);
+  const auto is_held = [&](const std::string& one) {
+    return is_held_by(notebook_.notes_on(one), Holder::kWorker);
+  };
+  const auto is_held_under_new_name = [&](const Author&, const Note& note) {
+    return note.first_removal && !note.renamed_with.empty() &&
+           (is_held(name) || std::ranges::any_of(note.renamed_with, is_held));
+  };
+  if (!stamp_of_link(name)) return any(notes, is_held_under_new_name);
+  if (!replaces(kind) || !is_intact(notes, name) || is_held_by(notes, Holder::kOther)) return false;
+
+  const Stretch start = worker_.start.stretch;
+  const bool is_replaced_again = any(notes, [&](const Author& author, const Note& note) {
+    return is_mate(author.rank) && note.replaced && note.replaced->stretch >= start;
+  });
+  // Pod-mates may read what each outer superstep writes for its inner ones.
+  if (is_replaced_again && worker_.is_in_loop && kind == Kind::kReplace) return false;
+  const auto has_versions = [](const Author&, const Note& note) { return note.has_versions; };
+  return is_filled(name) || !(is_replaced_again || run_.may_differ || any(notes, has_versions));
+}
+
+// For a replay: whether this was the file's last change, so that all readers find it right as it
+// is. A removal counts if it made way for a folder's rename.
+bool Judge::is_still_shown(const std::string& name, Kind kind) const {
+  const Notes& notes = notebook_.notes_on(name);
+  const auto found = notes.find({run_.id, worker_.rank});
+  const std::optional<FileStamp> stamp = stamp_of_link(name);
+  if (found == notes.end() || !stamp || !replaces(kind)) return false;
+  const Note& own = found->second;
+  if (kind == Kind::kRemove && (!stamp->is_folder() || own.renamed_with.empty())) return false;
+  const auto is_later = [&](const Author& author, const Note& note) {
+    return author.run == run_.id && is_mate(author.rank) && note.last.stretch > moment_.stretch;
+  };
+  return own.size_left && (stamp->is_folder() || stamp->size == own.size_left) &&
+         own.holder == Holder::kNobody && !own.has_versions && !own.rests_on_observation &&
+         !any_on_or_within(notebook_, name, is_later);
+}
+
+// For a name of which the worker has no note, because another was the first to make it, or because
+// it is random, or came with a renamed folder.
+bool Judge::shares_fate_of_folder(const std::string& name, Kind kind) const {
+  if (kind == Kind::kMake && !stamp_of_link(name) && is_ahead(name, false))
+    return is_overtaken(name, kind);
+  const std::vector<std::string> folders = folders_above(name);
+  if (folders.empty() || !has_ended_stretch()) return false;
+  if (!stamp_of(folders.front())) return is_overtaken(name, kind);
+  return kind == Kind::kRemove && std::ranges::any_of(folders, [&](const std::string& folder) {
+           const auto has_come_by_rename = [](const Author&, const Note& note) {
+             return note.size_left && !note.renamed_with.empty();
+           };
+           return any(notebook_.notes_on(folder), has_come_by_rename) && is_repeat(folder) &&
+                  verdict_on(folder, kind) == Verdict::kOvertaken;
+         });
 }
 
 // Whether a replay has changed the file itself, at or before this moment, since this rank's last
@@ -132,9 +240,20 @@ bool Judge::is_taken_back(const Notes& notes) const {
 Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
   using enum Verdict;
   const Notes& notes = notebook_.notes_on(name);
+  if (!is_repeat(name) && shares_fate_of_folder(name, kind)) return kOvertaken;
   if (notes.empty() || was_removed_from_outside(notebook_, name)) return kMakeIt;
+  if (kind == Kind::kAppend && is_held_by(notes, Holder::kOther)) return kMakeIt;
   if (!is_repeat(name)) return is_outdone(name, kind) ? kOvertaken : kMakeIt;
-  if (!is_taken_back(notes)) return is_overtaken(name) ? kOvertaken : kMakeIt;
+  if (worker_.is_on_way_back && is_saved(name, kind)) return kOvertaken;
+  if (!is_taken_back(notes)) {
+    const bool is_shown = !worker_.is_on_way_back && is_still_shown(name, kind);
+    return is_shown || is_overtaken(name, kind) ? kOvertaken : kMakeIt;
+  }
+  const auto has_taken_old_version = [&](const Author& author, const Note& note) {
+    return !note.has_written && !note.renamed_with.empty() &&
+           stands_after(worker_.now, author, note.replaced);
+  };
+  if (replaces(kind) && any(notes, has_taken_old_version)) return kSpoilt;
   if (is_outdone(name, Kind::kEdit)) return kOvertaken;
   const bool was_emptied = any(notes, [&](const Author& author, const Note& note) {
     return is_mate(author.rank) && note.replaced && !note.repeated_from.empty() &&
@@ -160,6 +279,81 @@ bool Judge::is_ahead(const std::string& name, bool counts_edits) const {
          any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
            return is_later(author, counts_edits || note.has_appended ? note.last : note.replaced);
          });
+}
+
+// Only a name that was used once tells which bytes are meant.
+bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
+  const Notes& sources = notebook_.notes_on(rename.from);
+  const Notes& targets = notebook_.notes_on(rename.to);
+  if (!sources.contains(author) || !targets.contains(author)) return false;
+  const Note& source = sources.at(author);
+  const Moment& when = source.last;
+  if (source.first_removal != when.stretch || targets.at(author).last.stretch != when.stretch)
+    return false;
+  const auto is_beyond = [&](const Moment& origin) {
+    return when.boundaries.front() < origin.boundaries.front();
+  };
+  const bool is_made_again = author.run == run_.id
+                                 ? is_mate(author.rank) && source.noted_in < worker_.view &&
+                                       !notebook_.has_ended(author, when.stretch)
+                                 : when.boundaries >= end_of_standing(author)->boundaries &&
+                                       std::ranges::none_of(run_.origins, is_beyond);
+  const auto is_later = [&](const Author& other, const Note& note) {
+    return other != author && note.replaced &&
+           (precedes(run_.shape, author.rank, when, other.rank, *note.replaced) ||
+            (other.run > author.run && note.replaced->boundaries == when.boundaries));
+  };
+  const auto stands = [&](const Author& other, const Note& note) {
+    return note.has_written && begins_with_standing_change(other, note);
+  };
+  return is_made_again && !any(sources, is_later) && !any(targets, is_later) &&
+         any_on_or_within(notebook_, rename.from, stands) && !stamp_of_link(rename.from) &&
+         stamp_of_link(rename.to);
+}
+
+std::vector<Judge::Rename> Judge::renames_to_undo() const {
+  std::vector<Rename> renames;
+  for (const auto& [name, notes] : notebook_.all()) {
+    for (const auto& [author, note] : notes) {
+      for (const std::string& other : note.renamed_with) {
+        if (is_to_be_undone({name, other}, author)) renames.push_back({name, other});
+      }
+    }
+  }
+  return renames;
+}
+
+std::vector<std::string> Judge::later_names(const std::string& name) const {
+  std::vector<std::string> found;
+  std::set<std::string> passed;
+  for (std::vector unvisited{name}; !unvisited.empty();) {
+    const std::string next = std::move(unvisited.back());
+    unvisited.pop_back();
+    if (stamp_of_link(next)) {
+      if (std::ranges::find(found, next) == found.end()) found.push_back(next);
+      continue;
+    }
+    for (const std::string& moved : folders_above(next + '/')) {
+      if (stamp_of_link(moved) || !passed.insert(moved).second) continue;
+      for (const auto& [author, note] : notebook_.notes_on(moved)) {
+        for (const std::string& other : note.renamed_with)
+          unvisited.push_back(other + next.substr(moved.size()));
+      }
+    }
+  }
+  return found;
+}
+
+bool Judge::was_removed_for_good(const std::string& name) const {
+  const auto is_past = [&](const Author& author, const Note& note) {
+    return precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);
+  };
+  return std::ranges::any_of(folders_above(name + '/'), [&](const std::string& one) {
+    const Notes& notes = notebook_.notes_on(one);
+    return !any(notes, std::not_fn(is_past)) && any(notes, [](const Author&, const Note& note) {
+      return note.first_removal && !note.size_left;
+    });
+  });
 }
 
 bool Judge::has_other_change_since(const std::string& name, const Moment& earlier) const {

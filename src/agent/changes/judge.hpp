@@ -1,6 +1,6 @@
 // The rule for a worker that has started again: it does not repeat a change to a file that a change
-// which stands has followed. A change stands unless a rollback or a resume has its rank make it
-// again. See journal/replayed-changes.md.
+// which stands has followed, or that the file still shows. A change stands unless a rollback or a
+// resume has its rank make it again. See journal/replayed-changes.md.
 #pragma once
 
 #include "agent/changes/notebook.hpp"
@@ -21,6 +21,7 @@ struct Run {
   std::uint64_t id = 0;
   Shape shape;
   std::vector<Moment> origins;  // by pod
+  bool may_differ = false;      // from the earlier runs, in its program or inputs
 };
 
 // A worker's process, and how far it has come.
@@ -30,7 +31,8 @@ struct Execution {
   Moment start;
   Moment now;
   bool is_on_way_back = false;  // to `start`, which `now` then equals
-  bool has_observed = false;    // afresh, so that it may differ from every earlier one
+  bool is_in_loop = false;
+  bool has_observed = false;  // afresh, so that it may differ from every earlier one
 };
 
 enum class Verdict : std::uint8_t {
@@ -56,6 +58,22 @@ class Judge {
   bool is_ahead(const std::string& name, bool counts_edits) const;
   bool has_other_change_since(const std::string& name, const Moment& earlier) const;
 
+  // Whether this pod's supersteps before `start` may have written to it.
+  bool is_filled(const std::string& name) const;
+
+  // The renames that are to be made again, and have carried off bytes that nothing writes again.
+  struct Rename {
+    std::string from;
+    std::string to;
+  };
+  std::vector<Rename> renames_to_undo() const;
+
+  // Where renames have taken what had this name, which is now free. Several, if that is unclear.
+  std::vector<std::string> later_names(const std::string& name) const;
+
+  // Whether the name's last change, or that of a folder above, was a removal before `start`.
+  bool was_removed_for_good(const std::string& name) const;
+
   // A worker on its way back repeats code from anywhere before its save, so that counts as first.
   const Moment& moment_of_changes() const { return moment_; }
 
@@ -66,7 +84,13 @@ class Judge {
   bool stands_after(const Moment& own, const Author& author,
                     const std::optional<Moment>& theirs) const;
   bool is_followed(const Notes& notes) const;
-  bool is_overtaken(const std::string& name) const;
+  bool begins_with_standing_change(const Author& author, const Note& note) const;
+  bool has_ended_stretch() const;
+  bool is_overtaken(const std::string& name, Kind kind) const;
+  bool is_saved(const std::string& name, Kind kind) const;
+  bool is_still_shown(const std::string& name, Kind kind) const;
+  bool shares_fate_of_folder(const std::string& name, Kind kind) const;
+  bool is_to_be_undone(const Rename& rename, const Author& author) const;
   bool is_taken_back(const Notes& notes) const;
 
   const Run& run_;

@@ -15,12 +15,27 @@ bool precedes(const Shape& shape, Rank one, const Moment& earlier, Rank other,
 }
 
 void Note::add(const Note& other) {
+  const auto least = [](auto one, auto another) {
+    return one && another ? std::min(one, another) : std::max(one, another);
+  };
   if (other.first.stretch < first.stretch) first = other.first;
-  if (other.last.stretch > last.stretch) last = other.last;
+  if (other.last.stretch > last.stretch) {
+    last = other.last;
+    size_left = other.size_left;
+  } else if (other.last.stretch == last.stretch) {
+    size_left = least(size_left, other.size_left);
+  }
   if (other.replaced && (!replaced || other.replaced->stretch > replaced->stretch))
     replaced = other.replaced;
   has_appended |= other.has_appended;
-  has_removed |= other.has_removed;
+  has_written |= other.has_written;
+  has_edited_within |= other.has_edited_within;
+  has_versions |= other.has_versions;
+  rests_on_observation |= other.rests_on_observation;
+  first_in_loop = least(first_in_loop, other.first_in_loop);
+  first_removal = least(first_removal, other.first_removal);
+  holder = std::max(holder, other.holder);
+  noted_in = std::max(noted_in, other.noted_in);
   renamed_with.insert(other.renamed_with.begin(), other.renamed_with.end());
   made_in = std::max(made_in, other.made_in);
   for (const auto& [view, stretch] : other.repeated_from) {

@@ -31,13 +31,29 @@ struct Author {
   POLDER_FIELDS(run, rank)
 };
 
+// Who still had the file open for writing, or mapped, at a boundary.
+enum class Holder : std::uint8_t {
+  kNobody,
+  kWorker,
+  kOther,  // another process, or a standard stream. Neither could be led from a shadow to the file
+};
+
 struct Note {
   Moment first;
   Moment last;
   std::optional<Moment> replaced;  // the last change that left nothing of what was there
+  std::optional<Stretch> first_in_loop;
+  std::optional<Stretch> first_removal;
+  std::optional<std::uint64_t>
+      size_left;  // at the end of the stretch `last`, if the file was there
+  Holder holder{};
+  bool has_written = false;  // and not only removed
   bool has_appended = false;
-  bool has_removed = false;
+  bool has_edited_within = false;  // in some stretch that did not make the file longer
+  bool has_versions = false;       // it was replaced twice in one stretch
+  bool rests_on_observation = false;
   std::set<std::string> renamed_with;
+  ViewNumber noted_in{};
 
   // The view in which the last change reached the file, and for each view whose replay has changed
   // the file itself, where that began.
@@ -45,8 +61,9 @@ struct Note {
   std::map<ViewNumber, Stretch> repeated_from;
 
   void add(const Note& other);  // in any order, and any number of times
-  POLDER_FIELDS(first, last, replaced, has_appended, has_removed, renamed_with, made_in,
-                repeated_from)
+  POLDER_FIELDS(first, last, replaced, first_in_loop, first_removal, size_left, holder, has_written,
+                has_appended, has_edited_within, has_versions, rests_on_observation, renamed_with,
+                noted_in, made_in, repeated_from)
 };
 
 using Notes = std::map<Author, Note>;

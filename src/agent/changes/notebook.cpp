@@ -63,25 +63,30 @@ fs::path home_of_notebook(const fs::path& name) {
   return home;
 }
 
-Notebook::Notebook(fs::path folder) : folder_(std::move(folder)) {}
+Notebook::Notebook(fs::path folder, fs::path base)
+    : folder_(std::move(folder)), base_(base.empty() ? folder_.parent_path() : std::move(base)) {}
 
-// Hosts may mount the folder in different places.
 std::string Notebook::record_of(Entry entry) const {
-  convert_names(entry.name, entry.note, [&](const fs::path& name) {
-    return name.lexically_relative(folder_.parent_path());
-  });
+  convert_names(entry.name, entry.note,
+                [&](const fs::path& name) { return name.lexically_relative(base_); });
+  if (base_ != folder_.parent_path()) entry.base = base_;
   return log_entry(encode(entry).header);
 }
 
-// Returns the bytes of the whole records.
+// Returns the bytes of the whole records. If a record had another base, its file may have moved
+// with that or not, so both names get the note.
 std::size_t Notebook::take_records(std::string_view bytes) {
   std::string_view rest = bytes;
   while (const auto body = take_log_entry(rest)) {
-    auto entry = decode<Entry>(*body);
-    convert_names(entry.name, entry.note, [&](const fs::path& name) {
-      return (folder_.parent_path() / name / "").lexically_normal().parent_path();
-    });
-    enter(entry);
+    const auto stored = decode<Entry>(*body);
+    for (const fs::path& base :
+         std::set{base_, stored.base.empty() ? base_ : fs::path(stored.base)}) {
+      Entry entry = stored;
+      convert_names(entry.name, entry.note, [&](const fs::path& name) {
+        return (base / name / "").lexically_normal().parent_path();
+      });
+      enter(entry);
+    }
   }
   return bytes.size() - rest.size();
 }
@@ -112,17 +117,23 @@ void Notebook::flush() {
   }
   unwritten_.clear();
   is_own_file_whole_ = true;
+  unsynced_.add(own_file_);
 }
+
+void Notebook::sync() { unsynced_.sync(); }
 
 void Notebook::begin_own_file() {
   std::random_device random;
   const fs::path file = folder_ / fmt::format("{:08x}{:08x}", random(), random());
   ::mkdir(folder_.c_str(), 0700);
+  unsynced_.add(folder_);
   std::string records;
   for (const auto& [name, author] : own_notes_)
     records += record_of({name, author, notes_.at(name).at(author)});
   try {
     write_at(file, records, 0);
+    unsynced_.add(file);
+    if (!own_file_.empty()) sync();  // as saves rest on the notes in that
   } catch (const std::system_error&) {
     ::unlink(file.c_str());
     throw;
@@ -141,6 +152,7 @@ bool Notebook::read_news(const fs::path& file) {
   std::ostringstream news;
   news << stream.seekg(static_cast<std::streamoff>(offset)).rdbuf();
   offset += take_records(news.view());
+  if (!news.view().empty()) unsynced_.add(file);  // its agent may have crashed
   return true;
 }
 

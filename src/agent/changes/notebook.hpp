@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "agent/changes/note.hpp"
+#include "agent/changes/unsynced.hpp"
 #include "os/files/file_stamp.hpp"
 #include "protocol/timer.hpp"
 
@@ -18,7 +19,9 @@ std::filesystem::path home_of_notebook(const std::filesystem::path& name);
 // All names that go in and out are absolute.
 class Notebook {
  public:
-  explicit Notebook(std::filesystem::path folder);
+  // Names are stored relative to `base`, by default the folder above, as a later run or another
+  // host may have that elsewhere.
+  explicit Notebook(std::filesystem::path folder, std::filesystem::path base = {});
 
   void add(const std::string& name, const Author& author, const Note& note);
   void note_end(const Author& author, Stretch stretch);  // of one in which it has changed files
@@ -26,11 +29,15 @@ class Notebook {
   // Writes what those two have added. Throws std::system_error, and then keeps that for next time.
   void flush();
 
+  // Makes all that it has written or read survive a power cut. Throws std::system_error.
+  void sync();
+
   // Reads what other agents have added.
   void refresh();
   bool is_read_since(Time then) const { return refreshed_ >= then; }
   bool is_stale() const;  // so that reading it again takes at most a tenth of the time
 
+  const std::map<std::string, Notes>& all() const { return notes_; }
   const Notes& notes_on(const std::string& name) const;
   bool any_within(const std::string& folder, const std::function<bool(const Notes&)>& test) const;
   bool has_ended(const Author& author, Stretch stretch) const;
@@ -40,7 +47,8 @@ class Notebook {
     std::string name;  // empty for the end of the stretch `note.last`
     Author author;
     Note note;
-    POLDER_FIELDS(name, author, note)
+    std::string base;  // unless it is the default
+    POLDER_FIELDS(name, author, note, base)
   };
 
   std::string record_of(Entry entry) const;
@@ -50,6 +58,8 @@ class Notebook {
   void begin_own_file();
 
   std::filesystem::path folder_;
+  std::filesystem::path base_;
+  Unsynced unsynced_;
   std::map<std::string, Notes> notes_;
 
   std::filesystem::path own_file_;

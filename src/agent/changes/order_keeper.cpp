@@ -16,18 +16,20 @@ using write_notice::Page;
 
 constexpr Duration kRepeatCheckGap = std::chrono::milliseconds(5);
 
-// Polder's own writers, of Zarr stores and of a forecast's results, go through such names. They
-// keep their own order, and can tell a replay more exactly than a note could.
-bool is_draft(std::string_view path) {
-  return std::ranges::any_of(std::array{"/.draft-", "/.piece-", "/.polder-"},
-                             [&](const char* part) { return path.find(part) != path.npos; });
-}
-
 Page page_at(const Position& position) {
   Page page;
   page.show(position);
   page.is_way_back = page.ordinal > 0 ? 1 : 0;
   return page;
+}
+
+// The plan has only the first few pods. The others start from the same job save, or else from saves
+// of their own, and then any of their changes may stand.
+Moment origin_of_unwatched_pods(const Plan& plan, Moment origin) {
+  constexpr auto kEnd = std::numeric_limits<std::uint64_t>::max();
+  std::fill(origin.boundaries.begin() + 1, origin.boundaries.end(), 0);
+  if (plan.resumes_a_halt) origin.stretch = origin.boundaries.front() = kEnd;
+  return origin;
 }
 
 }  // namespace
@@ -62,7 +64,10 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
       timer_(loop),
       context_{{.shape = options.settings.shape},
                std::bind_front(&OrderKeeper::notebook_for, this),
-               std::bind_front(&OrderKeeper::flush, this)} {}
+               [this](Notebook& notebook) { try_writing([&] { notebook.flush(); }); },
+               [this] {
+                 for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(); });
+               }} {}
 
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;
@@ -70,12 +75,17 @@ void OrderKeeper::begin(const Plan& plan) {
   context_.run.origins.clear();
   for (const Save& origin : plan.origins)
     context_.run.origins.push_back(moment_in(page_at(origin.position), context_.run.shape));
+  context_.run.origins.resize(context_.run.shape.pod_count(),
+                              origin_of_unwatched_pods(plan, context_.run.origins.at(0)));
+  context_.run.may_differ =
+      options_.settings.accept_changed_program || options_.settings.accept_changed_inputs;
 
   shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
   std::error_code left;
   fs::remove_all(shadows_, left);
-  // Under `--local`, all machines see the same files.
-  if (options_.job_directory && options_.job_directory != options_.directory)
+  // Under `--local`, all machines see the same files. A job with an archive outlives its folder.
+  if (options_.job_directory && options_.job_directory != options_.directory &&
+      options_.archive.empty())
     home_of_all_ = fs::weakly_canonical(*options_.job_directory);
 }
 
@@ -88,13 +98,12 @@ void OrderKeeper::admit(const Admission& admission) {
 
 std::string OrderKeeper::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
-  if (is_draft(request.path.data()) || is_draft(request.renamed.data())) return {};
-  if (request.writes()) {
+  if (request.writes() && !is_draft(request.path.data()) && !is_draft(request.renamed.data())) {
     if (request.moves > 0) has_change_after_a_loop_ = true;
     has_change_ = true;
   }
   const auto worker = workers_.find(request.worker);
-  if (worker == workers_.end()) return {};
+  if (worker == workers_.end() || request.starts_child()) return {};
   std::string path = worker->second.answer(question);
   if (worker->second.has_open_repeats()) close_repeats_soon();
   return path;
@@ -128,14 +137,16 @@ Notebook& OrderKeeper::notebook_for(const std::string& name) {
   if (known == nullptr) {
     const fs::path folder =
         (home_of_all_ ? *home_of_all_ : home_of_notebook(name)) / notebook_name();
-    known = &notebooks_.try_emplace(folder, folder).first->second;
+    std::error_code removed;
+    const fs::path base = home_of_all_ ? fs::current_path(removed) : fs::path();
+    known = &notebooks_.try_emplace(folder, folder, base).first->second;
   }
   return *known;
 }
 
 // The program's own change meets the same full disk, and may be the removal that makes room.
-void OrderKeeper::flush(Notebook& notebook) try {
-  notebook.flush();
+void OrderKeeper::try_writing(const std::function<void()>& notes) try {
+  notes();
 } catch (const std::system_error& error) {
   if (std::exchange(has_hinted_, true)) return;
   handlers_.hint(fmt::format(

@@ -44,7 +44,7 @@ class OrderKeeper {
  private:
   std::string notebook_name() const;
   Notebook& notebook_for(const std::string& name);
-  void flush(Notebook& notebook);
+  void try_writing(const std::function<void()>& notes);
   void close_repeats_soon();
 
   const AgentOptions& options_;

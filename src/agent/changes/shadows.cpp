@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 
-#include <csignal>
-
+#include "agent/changes/holders.hpp"
 #include "os/files/file_stamp.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::changes {
 
@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 Shadows::~Shadows() {
   std::error_code left;
   fs::remove_all(folder_, left);
+  fs::remove_all(listings_, left);
   fs::remove(folder_.parent_path(), left);
 }
 
@@ -59,6 +60,38 @@ bool Shadows::move(const std::string& from, const std::string& name) {
   return source->is_whole;
 }
 
+std::string Shadows::name_behind(const std::string& path) const {
+  for (const std::string& root : {folder_.native(), listings_.native()}) {
+    if (path.starts_with(root + '/')) return path.substr(root.size());
+  }
+  return path;
+}
+
+std::string Shadows::make_listing(const std::string& folder,
+                                  const std::set<std::string>& differing) {
+  const fs::path listing = listings_.string() + folder;
+  fs::remove_all(listing);
+  fs::create_directories(listing);
+  const auto enter = [&](const fs::path& file) {
+    const fs::path entry = listing / file.filename();
+    const std::optional<FileStamp> stamp = stamp_of_link(file);
+    if (!stamp) return;
+    if (S_ISLNK(stamp->mode)) return fs::copy_symlink(file, entry);
+    checked(stamp->is_folder() ? ::mkdir(entry.c_str(), 0700) : ::mknod(entry.c_str(), 0600, 0),
+            "cannot write " + entry.string());
+  };
+  for (const fs::path& file : list_directory(folder)) {
+    if (!differing.contains(file)) enter(file);
+  }
+  for (const std::string& name : differing) enter(path_of(name));
+  return listing;
+}
+
+void Shadows::note(const std::string& name, Shadow shadow) {
+  shadows_[name] = std::move(shadow);
+  is_unused_ = false;
+}
+
 void Shadows::retire(const std::string& name) {
   if (shadows_.contains(name)) shadows_.at(name).is_current = false;
 }
@@ -67,13 +100,6 @@ void Shadows::forget(const std::string& name) {
   std::error_code not_empty;
   fs::remove(path_of(name), not_empty);
   shadows_.erase(name);
-}
-
-// The kernel refuses a lease on such a file. The default signal for a lease's end would be fatal.
-bool Shadows::is_being_written(const std::string& name) const {
-  const Descriptor file(::open(path_of(name).c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-  return file && ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 &&
-         ::fcntl(file.get(), F_SETLEASE, F_RDLCK) < 0 && errno == EAGAIN;
 }
 
 }  // namespace polder::changes

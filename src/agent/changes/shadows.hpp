@@ -26,6 +26,8 @@ class Shadows {
   ~Shadows();
 
   std::string path_of(const std::string& name) const { return folder_.string() + name; }
+  std::string name_behind(const std::string& path) const;  // or that path, if it leads to none
+  bool is_unused() const { return is_unused_; }
   const std::map<std::string, Shadow>& all() const { return shadows_; }
   const Shadow* current(const std::string& name) const;
 
@@ -34,15 +36,18 @@ class Shadows {
   bool move(const std::string& from, const std::string& name);
   void clear(const std::string& name);
 
-  void note(const std::string& name, Shadow shadow) { shadows_[name] = std::move(shadow); }
+  // A folder of empty entries, named as those of `folder`, but for the names whose shadows differ.
+  std::string make_listing(const std::string& folder, const std::set<std::string>& differing);
+
+  void note(const std::string& name, Shadow shadow);
   void retire(const std::string& name);
   void forget(const std::string& name);
 
-  bool is_being_written(const std::string& name) const;  // by any process
-
  private:
   std::filesystem::path folder_;
+  std::filesystem::path listings_ = folder_.string() + "-listings";
   std::map<std::string, Shadow> shadows_;
+  bool is_unused_ = true;
 };
 
 }  // namespace polder::changes

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
+#include "agent/changes/holders.hpp"
 #include "model/errors.hpp"
 
 namespace polder::changes {
@@ -38,15 +40,6 @@ Kind kind_of(Act act, int flags) {
   return (flags & O_APPEND) != 0 ? Kind::kAppend : Kind::kEdit;
 }
 
-bool has_open(pid_t process, const std::string& name) {
-  std::error_code gone;
-  for (fs::directory_iterator at(fmt::format("/proc/{}/fd", process), gone), end; at != end;
-       at.increment(gone)) {
-    if (fs::read_symlink(*at, gone) == name) return true;
-  }
-  return false;
-}
-
 bool is_untouched(const std::string& name, const std::optional<FileStamp>& before) {
   const std::optional<FileStamp> now = stamp_of_link(name);
   return now && before ? now->is_untouched_since(*before) : !now && !before;
@@ -67,6 +60,11 @@ bool is_untouched(const std::string& name, const std::optional<FileStamp>& befor
 }
 
 }  // namespace
+
+bool is_draft(std::string_view path) {
+  return std::ranges::any_of(std::array{"/.draft-", "/.piece-", "/.polder-"},
+                             [&](const char* part) { return path.find(part) != path.npos; });
+}
 
 Moment moment_in(const Page& page, const Shape& shape) {
   return {page.stretch, {page.boundaries.begin(), page.boundaries.begin() + shape.depth()}};
@@ -100,18 +98,55 @@ void WorkerChanges::set_in_page(std::size_t offset, bool value) {
 std::string WorkerChanges::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
   moves_ = std::max(moves_, request.moves);
-  const bool is_at_boundary = request.act >= Act::kEndStretch;
-  if (!request.writes() && !is_at_boundary && shadows_.all().empty()) return {};
+  // The removal of a tree begins with a look at its root.
+  const bool may_change =
+      request.writes() || (request.act == Act::kStatLink && has_started_again());
+  if (!may_change && request.act < Act::kEndStretch && shadows_.is_unused()) return {};
   read_page();
-  if (is_at_boundary) {
-    request.act == Act::kEndStretch ? end_stretch() : begin_stretch();
+  // A child does not know where the worker is.
+  execution_.is_in_loop =
+      request.place != input_socket::Place::kOutsideLoops ||
+      (request.moves == 0 && !execution_.is_on_way_back && execution_.now.stretch > 0);
+  if (request.syncs()) return sync(question.process) ? "" : input_socket::kDone;
+  if (request.act == Act::kEndStretch) end_stretch(question.process);
+  if (request.act == Act::kBeginStretch) begin_stretch();
+  if (request.act >= Act::kEndStretch) return {};
+
+  // A process that has entered or opened a shadow folder gives paths that begin there.
+  const std::string path = shadows_.name_behind(request.path.data());
+  const std::string source = shadows_.name_behind(request.renamed.data());
+  if (is_draft(path)) return {};
+  const std::string name = name_of(path, request.flags);
+  if (may_change && has_started_again()) take_up(context_.notebook_for(name));
+  if (is_draft(source)) {
+    shadows_.retire(name);
     return {};
   }
-  const std::string name = name_of(request.path.data(), request.flags);
-  if (request.renames())
-    return rename(name_of(request.renamed.data(), O_NOFOLLOW), name, question.process);
+  std::string other = act_on(name, source.empty() ? "" : name_of(source, O_NOFOLLOW), question);
+  if (other == input_socket::kDone ||
+      (path == request.path.data() && source == request.renamed.data()))
+    return other;
+  if (other.empty()) other = request.renames() ? name_of(source, O_NOFOLLOW) : name;
+  if (!request.renames() || path == request.path.data()) return other;
+  checked((request.act == Act::kMake ? ::link : ::rename)(other.c_str(), name.c_str()),
+          "a replay cannot make " + name);
+  return input_socket::kDone;
+}
+
+std::string WorkerChanges::act_on(const std::string& name, const std::string& source,
+                                  const input_socket::Question& question) {
+  const input_socket::Request& request = question.request;
+  if (request.is_guarded) {
+    if (request.writes()) note_if_remade(name);
+    return {};
+  }
+  if (request.renames()) {
+    return request.act == Act::kMake ? link(source, name, question.process)
+                                     : rename(source, name, question.process);
+  }
   if (request.writes())
     return change({name, kind_of(request.act, request.flags)}, request.flags, question.process);
+  if (request.act == Act::kList) return list(name);
   const bool is_look = looks(request.act) || request.act == Act::kSetAttribute;
   return is_look ? look(name, request.act == Act::kOpen) : "";
 }
@@ -123,21 +158,56 @@ bool WorkerChanges::has_fresh_shadow(const std::string& name) const {
                                    : shadow->changed.stretch == execution_.now.stretch;
 }
 
+bool WorkerChanges::has_last_version(const std::string& name) const {
+  const Shadow* const shadow = shadows_.current(name);
+  return shadow != nullptr &&
+         (has_fresh_shadow(name) || !judge_of(name).has_other_change_since(name, shadow->changed));
+}
+
+// The execution that made the change may have ended before any save.
 void WorkerChanges::note_shadow(const std::string& name, bool is_whole) {
   shadows_.note(name, {judge_of(name).moment_of_changes(), moves_, is_whole});
+  unsynced_.add(name);
   set_in_page(offsetof(Page, has_shadows), true);
 }
 
-bool WorkerChanges::is_overtaken(const Change& change) {
+void WorkerChanges::note_if_remade(const std::string& name) {
+  if (!execution_.is_on_way_back || stamp_of_link(name)) return;
+  remade_.insert(name);
+  set_in_page(offsetof(Page, has_shadows), true);
+}
+
+bool WorkerChanges::has_started_again() const {
   const auto is_start = [](const Moment& origin) { return origin.stretch == 0; };
-  if (execution_.view == ViewNumber{} && std::ranges::all_of(context_.run.origins, is_start))
-    return false;
-  if (has_fresh_shadow(change.name)) return true;
-  Notebook& notebook = context_.notebook_for(change.name);
+  return execution_.view != ViewNumber{} || !std::ranges::all_of(context_.run.origins, is_start);
+}
+
+// Several workers may undo a rename at once.
+void WorkerChanges::take_up(Notebook& notebook) {
+  if (!taken_up_.insert(&notebook).second) return;
+  if (!notebook.is_read_since(started_)) notebook.refresh();
   const Judge judge(context_.run, execution_, notebook);
-  if (!notebook.is_read_since(started_) || (judge.is_repeat(change.name) && notebook.is_stale()))
-    notebook.refresh();
-  const Verdict verdict = judge.verdict_on(change.name, change.kind);
+  if (judge.renames_to_undo().empty()) return;
+  notebook.refresh();  // in case one has been made again
+  std::error_code another_was_first;
+  for (const auto& [from, to] : judge.renames_to_undo()) fs::rename(to, from, another_was_first);
+}
+
+Judge WorkerChanges::informed_judge_of(const std::string& name) {
+  Notebook& notebook = context_.notebook_for(name);
+  take_up(notebook);
+  if (judge_of(name).is_repeat(name) && notebook.is_stale()) notebook.refresh();
+  return judge_of(name);
+}
+
+bool WorkerChanges::is_overtaken(const Change& change) {
+  if (!has_started_again()) return false;
+  if (has_fresh_shadow(change.name)) return true;
+  if (execution_.is_on_way_back) {
+    if (shadows_.current(change.name) != nullptr) return true;
+    if (remade_.contains(change.name)) return false;
+  }
+  const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
   return verdict == Verdict::kOvertaken;
 }
@@ -153,28 +223,62 @@ void WorkerChanges::note(const Change& change, pid_t process) {
     OpenRepeat& repeat = open_repeats_[name];
     repeat = {std::max(repeat.kind, kind), process, stamp_of_link(name)};
   }
-  if (execution_.is_on_way_back) return;
+  renamed_with.empty() ? unsynced_.add(name) : unsynced_.add_tree(name);
+  if (execution_.is_on_way_back) {
+    if (kind != Kind::kRemove) note_if_remade(name);
+    if (!is_repeat || !replaces(kind)) return;
+    const Moment start = judge_of(name).moment_of_changes();
+    notebook.add(name, author(),
+                 {.first = start, .last = start, .repeated_from = {{execution_.view, 0}}});
+    return context_.flush(notebook);
+  }
 
-  Note note{.first = execution_.now,
-            .last = execution_.now,
+  Changed& changed = changed_[name];
+  const std::uint64_t size = stamp_of(name).value_or(FileStamp()).size;
+  const Moment& now = execution_.now;
+  Note note{.first = now,
+            .last = now,
+            .has_written = kind != Kind::kRemove,
             .has_appended = kind == Kind::kAppend,
-            .has_removed = kind == Kind::kRemove};
-  if (replaces(kind)) note.replaced = execution_.now;
+            .has_versions =
+                kind == Kind::kReplace && std::exchange(changed.is_replaced, true) && size > 0,
+            .rests_on_observation = execution_.has_observed,
+            .noted_in = execution_.view};
+  if (replaces(kind)) note.replaced = now;
+  if (execution_.is_in_loop) note.first_in_loop = now.stretch;
+  if (kind == Kind::kRemove) note.first_removal = now.stretch;
   if (!renamed_with.empty()) note.renamed_with = {renamed_with};
-  if (is_repeat) note.repeated_from = {{execution_.view, execution_.now.stretch}};
+  if (is_repeat) note.repeated_from = {{execution_.view, now.stretch}};
   notebook.add(name, author(), note);
   context_.flush(notebook);
-  changed_[name] = &notebook;
+  changed.notebook = &notebook;
+  changed.process = process;
+  if (kind == Kind::kEdit && !changed.size_before_edit) changed.size_before_edit = size;
+}
+
+// At each boundary, a worker that holds a shadow opens it anew by its old name.
+std::optional<std::string> WorkerChanges::follow_open_file(const Change& change, pid_t process) {
+  if (shadows_.current(change.name) == nullptr ||
+      !holders_of_files(process).contains(shadows_.path_of(change.name)))
+    return std::nullopt;
+  const std::vector<std::string> names = judge_of(change.name).later_names(change.name);
+  if (names.empty()) return std::nullopt;
+  if (names.size() > 1) refuse_unknown(change.name);
+  shadows_.retire(change.name);
+  note({names.front(), change.kind}, process);
+  return names.front();
 }
 
 std::string WorkerChanges::change(const Change& change, int flags, pid_t process) {
   const std::string& name = change.name;
   const std::optional<FileStamp> stamp = stamp_of_link(name);
-  const Shadow* const shadow = shadows_.current(name);
   if (stamp && !stamp->is_file() && !stamp->is_folder() && !S_ISLNK(stamp->mode)) return {};
   const bool is_too_large = change.kind == Kind::kEdit && !has_fresh_shadow(name) && stamp &&
                             stamp->size > kLargestShadowCopyBytes;
   if (!is_overtaken(change)) {
+    if (!stamp && (flags & (O_CREAT | O_TRUNC)) == 0) {
+      if (auto file = follow_open_file(change, process)) return *std::move(file);
+    }
     if (change.kind != Kind::kMake || !stamp) note(change, process);
     return {};
   }
@@ -187,9 +291,8 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
   if (replaces(change.kind) || change.kind == Kind::kMake) {
     if (change.kind == Kind::kRemove || !has_fresh_shadow(name)) shadows_.clear(name);
     if (change.kind == Kind::kReplace) shadows_.copy(name, name, false);
-  } else if (shadow && (has_fresh_shadow(name) ||
-                        !judge_of(name).has_other_change_since(name, shadow->changed))) {
-    is_whole = shadow->is_whole;
+  } else if (has_last_version(name)) {
+    is_whole = shadows_.current(name)->is_whole;
   } else {
     const bool can_read = (flags & O_ACCMODE) == O_RDWR;
     is_whole = shadows_.copy(name, name, can_read || (change.kind == Kind::kEdit && !is_too_large));
@@ -203,13 +306,15 @@ std::string WorkerChanges::rename(const std::string& from, const std::string& to
   if (from == to) return {};
   const Change removal{from, Kind::kRemove, to};
   const Change arrival{to, Kind::kReplace, from};
-  const bool keeps_source = shadows_.current(from) != nullptr ||
-                            (is_overtaken(removal) && judge_of(from).is_repeat(from));
+  const bool has_source = has_last_version(from);
+  const bool keeps_source = has_source || (is_overtaken(removal) && judge_of(from).is_repeat(from));
   if (is_overtaken(arrival)) {
-    note_shadow(to, keeps_source ? shadows_.move(from, to) : shadows_.copy(to, from, true));
+    note_shadow(
+        to, keeps_source ? shadows_.move(from, to) && has_source : shadows_.copy(to, from, true));
     if (keeps_source) {
       note_shadow(from, true);
     } else {
+      note(removal, process);
       fs::remove_all(from);
     }
     return input_socket::kDone;
@@ -220,8 +325,7 @@ std::string WorkerChanges::rename(const std::string& from, const std::string& to
     return {};
   }
 
-  const Shadow* const source = shadows_.current(from);
-  if (source == nullptr || !source->is_whole) refuse_unknown(from);
+  if (!has_source || !shadows_.current(from)->is_whole) refuse_unknown(from);
   note(arrival, process);
   const fs::path draft =
       fs::path(to).replace_filename(fmt::format(".draft-{:x}", std::random_device()()));
@@ -230,6 +334,36 @@ std::string WorkerChanges::rename(const std::string& from, const std::string& to
   shadows_.clear(from);
   note_shadow(from, true);
   return draft;
+}
+
+// A shadow shares its bytes with no file, so a copy stands for the link.
+std::string WorkerChanges::link(const std::string& from, const std::string& to, pid_t process) {
+  const std::string target = change({to, Kind::kMake}, O_WRONLY | O_CREAT | O_EXCL, process);
+  std::string source = look(from, target.empty());
+  if (source.empty() && target.empty()) return {};
+  const std::string& file = source.empty() ? from : source;
+  if (!target.empty()) {
+    note_shadow(to, shadows_.copy(to, file, true));
+  } else if (!stamp_of(file) || stamp_of_link(to)) {
+    return source;  // and the call fails as it should
+  } else {
+    fs::copy_file(file, to);
+  }
+  return input_socket::kDone;
+}
+
+std::string WorkerChanges::list(const std::string& folder) {
+  if (std::string shadow = look(folder, false); !shadow.empty()) return shadow;
+  std::set<std::string> differing;
+  const std::string prefix = folder + '/';
+  for (auto at = shadows_.all().lower_bound(prefix);
+       at != shadows_.all().end() && at->first.starts_with(prefix); ++at) {
+    const std::string& name = at->first;
+    const std::string shadow = name.find('/', prefix.size()) == name.npos ? look(name, false) : "";
+    if (!shadow.empty() && stamp_of_link(shadow).has_value() != stamp_of_link(name).has_value())
+      differing.insert(name);
+  }
+  return differing.empty() ? "" : shadows_.make_listing(folder, differing);
 }
 
 std::string WorkerChanges::look(const std::string& name, bool reads) {
@@ -252,7 +386,7 @@ void WorkerChanges::close_repeats(bool is_stretch_over) {
   for (const auto& [name, repeat] : open_repeats_) {
     Notebook& notebook = context_.notebook_for(name);
     if (is_stretch_over || (notebook.is_stale() && !is_untouched(name, repeat.before) &&
-                            !has_open(repeat.process, name)))
+                            !has_writer(name) && !is_writing(repeat.process, name)))
       over[&notebook].push_back(name);
   }
   for (const auto& [notebook, names] : over) {
@@ -264,15 +398,21 @@ void WorkerChanges::close_repeats(bool is_stretch_over) {
   }
 }
 
-void WorkerChanges::end_stretch() {
+void WorkerChanges::end_stretch(pid_t worker) {
   close_repeats(true);
   const Moment& now = execution_.now;
+  std::set<pid_t> writers;
+  for (const auto& [name, changed] : changed_) writers.insert(changed.process);
+  std::map<std::string, Holder> holders = holders_of_files(worker, std::move(writers));
   std::set<Notebook*> notebooks;
-  for (const auto& [name, notebook] : std::exchange(changed_, {})) {
-    notebooks.insert(notebook);
-    const Note& own = notebook->notes_on(name).at(author());
-    if (own.made_in < execution_.view && own.last.stretch <= now.stretch)
-      notebook->add(name, author(), {.first = now, .last = now, .made_in = execution_.view});
+  for (const auto& [name, changed] : std::exchange(changed_, {})) {
+    notebooks.insert(changed.notebook);
+    Note left{.first = now, .last = now, .holder = holders[name]};
+    if (const auto stamp = stamp_of_link(name)) left.size_left = stamp->size;
+    left.has_edited_within = changed.size_before_edit && left.size_left <= changed.size_before_edit;
+    if (changed.notebook->notes_on(name).at(author()).last.stretch <= now.stretch)
+      left.made_in = execution_.view;
+    changed.notebook->add(name, author(), left);
   }
   for (Notebook* const notebook : notebooks) {
     notebook->note_end(author(), now.stretch);
@@ -282,12 +422,21 @@ void WorkerChanges::end_stretch() {
 
 // The worker has just opened anew each file of which it held a shadow.
 void WorkerChanges::begin_stretch() {
+  std::error_code not_empty;
+  for (const std::string& name : std::views::reverse(remade_)) {
+    if (informed_judge_of(name).was_removed_for_good(name)) fs::remove(name, not_empty);
+  }
+  remade_.clear();
+
   std::vector<std::string> spent;
   for (const auto& [name, shadow] : shadows_.all()) {
     if (has_fresh_shadow(name)) continue;
     const Judge judge = judge_of(name);
-    if (!shadows_.is_being_written(name)) {
-      if (!shadow.is_current || !judge.is_ahead(name, true)) spent.push_back(name);
+    if (!has_writer(shadows_.path_of(name))) {
+      // What the way back has left lacks the changes of the supersteps that it has skipped.
+      const bool is_outdated =
+          shadow.changed.stretch < execution_.start.stretch && judge.is_filled(name);
+      if (!shadow.is_current || is_outdated || !judge.is_ahead(name, true)) spent.push_back(name);
     } else if (stamp_of(name) && judge.verdict_on(name, Kind::kEdit) != Verdict::kOvertaken) {
       throw UsageError(fmt::format(
           "in a replay, a process that the program started keeps writing to {} across a boundary, "
@@ -297,6 +446,19 @@ void WorkerChanges::begin_stretch() {
   }
   for (const std::string& name : spent) shadows_.forget(name);
   set_in_page(offsetof(Page, has_shadows), !shadows_.all().empty());
+}
+
+bool WorkerChanges::sync(pid_t worker) {
+  bool holds_a_file = false;
+  for (const auto& [name, holder] : holders_of_files(worker)) {
+    const auto stamp = holder == Holder::kWorker && !is_draft(name) ? stamp_of(name) : std::nullopt;
+    if (!stamp || !stamp->is_file()) continue;
+    unsynced_.add(name);
+    holds_a_file = true;
+  }
+  unsynced_.sync();
+  context_.sync_notebooks();
+  return holds_a_file;
 }
 
 }  // namespace polder::changes

@@ -9,6 +9,10 @@
 
 namespace polder::changes {
 
+// Polder's own writers, of Zarr stores and of a forecast's results, go through such names. They
+// keep their own order, and can tell a replay more exactly than a note could.
+bool is_draft(std::string_view path);
+
 Moment moment_in(const write_notice::Page& page, const Shape& shape);
 
 class WorkerChanges {
@@ -18,6 +22,7 @@ class WorkerChanges {
     Run run;
     std::function<Notebook&(const std::string& name)> notebook_for;
     std::function<void(Notebook&)> flush;
+    std::function<void()> sync_notebooks;
   };
 
   WorkerChanges(const Context& context, Execution execution, Descriptor page,
@@ -37,6 +42,13 @@ class WorkerChanges {
     std::string renamed_with;
   };
 
+  struct Changed {
+    Notebook* notebook = nullptr;
+    pid_t process = 0;
+    bool is_replaced = false;
+    std::optional<std::uint64_t> size_before_edit;
+  };
+
   struct OpenRepeat {
     Kind kind{};
     pid_t process = 0;
@@ -48,15 +60,26 @@ class WorkerChanges {
   void read_page();
   void set_in_page(std::size_t offset, bool value);
 
+  std::string act_on(const std::string& name, const std::string& source,
+                     const input_socket::Question& question);
   std::string change(const Change& change, int flags, pid_t process);
   std::string rename(const std::string& from, const std::string& to, pid_t process);
+  std::string link(const std::string& from, const std::string& to, pid_t process);
   std::string look(const std::string& name, bool reads);
-  void end_stretch();
+  std::string list(const std::string& folder);
+  std::optional<std::string> follow_open_file(const Change& change, pid_t process);
+  void end_stretch(pid_t worker);
   void begin_stretch();
+  bool sync(pid_t worker);  // returns whether it still holds a file
 
+  bool has_started_again() const;
+  Judge informed_judge_of(const std::string& name);
+  void take_up(Notebook& notebook);
+  void note_if_remade(const std::string& name);
   bool is_overtaken(const Change& change);
   void note(const Change& change, pid_t process);
   bool has_fresh_shadow(const std::string& name) const;
+  bool has_last_version(const std::string& name) const;  // in a shadow
   void note_shadow(const std::string& name, bool is_whole);
 
   const Context& context_;
@@ -65,7 +88,10 @@ class WorkerChanges {
   Descriptor page_;
   std::uint32_t moves_ = 0;
   Shadows shadows_;
-  std::map<std::string, Notebook*> changed_;  // in this stretch
+  std::map<std::string, Changed> changed_;  // in this stretch
+  std::set<std::string> remade_;            // names that were free, and that the way back has used
+  std::set<Notebook*> taken_up_;
+  Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;
 };
 

@@ -87,7 +87,8 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
       !make_absolute(call.folder_of_renamed, call.renamed, request.renamed))
     return path;
   request.flags = call.flags;
-  if (const char* worker = std::getenv(kWorkerVariable); worker != nullptr && !has_write_guard)
+  request.is_guarded = has_write_guard;
+  if (const char* worker = std::getenv(kWorkerVariable); worker != nullptr)
     request.worker = static_cast<std::uint32_t>(std::strtoul(worker, nullptr, 10));
   request.is_redirected = !is_of_the_system(request.path.data());
   if (act >= Act::kStart && act <= Act::kReadParts) {

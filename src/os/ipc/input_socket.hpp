@@ -46,7 +46,7 @@ enum class Act : std::uint8_t {
   kDeclareInParts,
   kReadParts,
   kStatLink,      // without following it
-  kSetAttribute,  // its mode or its times
+  kSetAttribute,  // its mode or its times, or that it is the working directory
   kEndStretch,    // these two have no path. See worker/loops/stretches.hpp
   kBeginStretch,
 };
@@ -73,11 +73,17 @@ struct Request {
   Act act{};
   bool is_redirected = true;  // this process would open a copy if told to
   Place place{};
-  std::uint32_t moves = 0;   // how often this process has begun or ended a superstep
-  std::uint32_t worker = 0;  // 0 while a WriteGuard sees to its changes
-  int flags = O_RDONLY;      // of an `open` that would do to the file what the call does
-  Path path{};               // absolute
-  Path renamed{};  // what is to get that name, if anything. The answer then stands for this
+  bool is_guarded = false;  // a WriteGuard sees to its changes
+  std::uint32_t moves = 0;  // how often this process has begun or ended a superstep
+  std::uint32_t worker = 0;
+  int flags = O_RDONLY;  // of an `open` that would do to the file what the call does
+  Path path{};           // absolute
+  Path renamed{};        // what is renamed to that, or linked by kMake. The answer stands for this
+
+  // Neither has a path. A child may change any file unheard. A sync is answered with kDone, unless
+  // the worker holds a file.
+  bool starts_child() const { return act == Act::kSetAttribute && flags == O_WRONLY; }
+  bool syncs() const { return act == Act::kEndStretch && flags == O_SYNC; }
 
   bool renames() const { return renamed[0] != '\0'; }
   bool writes() const { return renames() || (!looks(act) && (flags & O_ACCMODE) != O_RDONLY); }

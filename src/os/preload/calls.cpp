@@ -7,6 +7,7 @@
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
+#include <sys/auxv.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -169,6 +170,13 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 
 // At once, so that a library has next to no time to change between its loading and its check.
 [[gnu::constructor]] void check_code() { polder::input_socket::report_loaded_code(); }
+
+// The host of an MPI program orders its changes to files itself, so the agent must divert none.
+[[gnu::constructor]] void exempt_image_host() {
+  const auto* path = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));  // NOLINT(*-to-ptr)
+  if (std::strcmp(::basename(path), "polder-image") == 0)
+    ::unsetenv(polder::input_socket::kWorkerVariable);
+}
 
 bool has_started = false;
 [[gnu::constructor]] void note_start() { has_started = true; }
@@ -389,6 +397,23 @@ int utimensat(int folder, const char* path, const timespec times[2], int flags) 
   return POLDER_NEXT(utimensat)(folder, file.path(), times, flags);
 }
 
+int chdir(const char* path) noexcept {
+  const Redirected folder(Act::kSetAttribute, path);
+  // Not through POLDER_NEXT: the child of a fork may not call dlsym().
+  return static_cast<int>(::syscall(SYS_chdir, folder.is_copy() ? folder.path() : path));
+}
+
+// The C library draws the name, and then misses a folder of which a replay has only a shadow.
+int mkostemps(char* pattern, int suffix_bytes, int flags) {
+  const int file = POLDER_NEXT(mkostemps)(pattern, suffix_bytes, flags);
+  if (file >= 0 || errno != ENOENT) return file;
+  return open_at(AT_FDCWD, pattern, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
+}
+
+int mkostemp(char* pattern, int flags) { return mkostemps(pattern, 0, flags); }
+int mkstemps(char* pattern, int suffix_bytes) { return mkostemps(pattern, suffix_bytes, 0); }
+int mkstemp(char* pattern) { return mkostemps(pattern, 0, 0); }
+
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   const Redirected made(Act::kMake, folder, path, kMakes);
   const int result = POLDER_NEXT(mkdirat)(folder, made.path(), mode);
@@ -417,6 +442,13 @@ int symlink(const char* target, const char* path) noexcept {
 }
 
 int linkat(int from_folder, const char* from, int folder, const char* to, int flags) noexcept {
+  polder::input_socket::Path other;
+  const bool has_source = has_name(from) && std::strstr(from, "/proc/") != from;
+  if (has_source && polder::input_socket::ask(Act::kMake, folder, to, {kMakes, from_folder, from},
+                                              other) == other.data()) {
+    from = other.data();
+    if (std::strcmp(from, kDone) == 0) return 0;
+  }
   const int result = POLDER_NEXT(linkat)(from_folder, from, folder, to, flags);
   if (result == 0) polder::write_notice::tell_of_name(folder, to);
   return result;
@@ -454,6 +486,10 @@ asm(R"(
   also fopen64, fopen
   also freopen64, freopen
   also creat64, creat
+  also mkstemp64, mkstemp
+  also mkstemps64, mkstemps
+  also mkostemp64, mkostemp
+  also mkostemps64, mkostemps
   also pwrite64, pwrite
   also scandir64, scandir
   also glob64, glob

@@ -5,13 +5,42 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
 
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 
+namespace {
+
 using polder::preload::refuses_child;
+
+// The child of a fork may not call dlsym().
+const auto next_execvpe = POLDER_NEXT(execvpe);
+
+bool refuses_program() {
+  if (refuses_child()) return true;
+  polder::input_socket::Path unused;
+  polder::input_socket::ask(polder::input_socket::Act::kSetAttribute, AT_FDCWD, "/", {O_WRONLY},
+                            unused);
+  return false;
+}
+
+// Gives `exec` the words as an array, with `rest` just behind their end.
+int with_words(const char* first, va_list& rest, const auto& exec) {
+  va_list counted;
+  va_copy(counted, rest);
+  std::size_t count = 1;
+  for (const char* word = first; word != nullptr; word = va_arg(counted, const char*)) ++count;
+  va_end(counted);
+  auto** const words = static_cast<char**>(alloca(count * sizeof(char*)));
+  words[0] = const_cast<char*>(first);
+  for (std::size_t at = 1; at < count; ++at) words[at] = va_arg(rest, char*);
+  return exec(words);
+}
+
+}  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
@@ -19,34 +48,71 @@ extern "C" {
 
 pid_t fork() noexcept { return refuses_child() ? -1 : POLDER_NEXT(fork)(); }
 
-int system(const char* command) { return refuses_child() ? -1 : POLDER_NEXT(system)(command); }
+int system(const char* command) { return refuses_program() ? -1 : POLDER_NEXT(system)(command); }
 
 FILE* popen(const char* command, const char* mode) {
-  return refuses_child() ? nullptr : POLDER_NEXT(popen)(command, mode);
+  return refuses_program() ? nullptr : POLDER_NEXT(popen)(command, mode);
 }
 
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
-  if (refuses_child()) return errno;
+  if (refuses_program()) return errno;
   return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
 }
 
 int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const* words,
                  char* const* environment) {
-  if (refuses_child()) return errno;
+  if (refuses_program()) return errno;
   return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
 }
 
 // Not through POLDER_NEXT: the child of a fork may not call dlsym().
 int execve(const char* path, char* const* words, char* const* environment) noexcept {
-  return refuses_child() ? -1 : static_cast<int>(::syscall(SYS_execve, path, words, environment));
+  return refuses_program() ? -1 : static_cast<int>(::syscall(SYS_execve, path, words, environment));
 }
 
 int execv(const char* path, char* const* words) noexcept { return execve(path, words, environ); }
 
-int execvp(const char* name, char* const* words) noexcept {
-  return refuses_child() ? -1 : ::execvpe(name, words, environ);
+int execveat(int folder, const char* path, char* const* words, char* const* environment,
+             int flags) noexcept {
+  if (refuses_program()) return -1;
+  return static_cast<int>(::syscall(SYS_execveat, folder, path, words, environment, flags));
+}
+
+int fexecve(int file, char* const* words, char* const* environment) noexcept {
+  return execveat(file, "", words, environment, AT_EMPTY_PATH);
+}
+
+int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
+  return refuses_program() ? -1 : next_execvpe(name, words, environment);
+}
+
+int execvp(const char* name, char* const* words) noexcept { return execvpe(name, words, environ); }
+
+int execl(const char* path, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = with_words(first, rest, [&](char** words) { return execv(path, words); });
+  va_end(rest);
+  return result;
+}
+
+int execlp(const char* path, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = with_words(first, rest, [&](char** words) { return execvp(path, words); });
+  va_end(rest);
+  return result;
+}
+
+int execle(const char* path, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = with_words(
+      first, rest, [&](char** words) { return execve(path, words, va_arg(rest, char* const*)); });
+  va_end(rest);
+  return result;
 }
 
 }  // extern "C"

@@ -1,7 +1,9 @@
 #include "worker/loops/stretches.hpp"
 
+#include <dlfcn.h>
 #include <sys/mman.h>
 
+#include <cstdio>
 #include <optional>
 
 #include "os/ipc/input_socket.hpp"
@@ -15,9 +17,21 @@ namespace {
 using input_socket::Act;
 using write_notice::own_page;
 
-void tell_agent(Act act) {
-  input_socket::Path unused;
-  input_socket::ask(act, AT_FDCWD, "/", unused);
+bool has_unsynced_files = false;
+
+// Returns whether the answer is kDone.
+bool tell_agent(Act act, int flags = 0) {
+  input_socket::Path answer;
+  return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer) == answer.data();
+}
+
+// Those of C and of gfortran. A worker that is ended does not close them.
+void flush_streams() {
+  std::fflush(nullptr);
+  const auto flush_unit =
+      reinterpret_cast<void (*)(const int*)>(::dlsym(RTLD_DEFAULT, "_gfortran_flush_i4"));
+  if (flush_unit == nullptr) return;
+  flush_unit(nullptr);
 }
 
 std::optional<std::string> file_of_shadow(const std::string& path) {
@@ -45,11 +59,13 @@ void end_stretch() {
   write_notice::await_seal();
   if (std::atomic_ref(own_page->has_changed).load() == 0) return;
   std::atomic_ref(own_page->has_changed).store(0);
+  has_unsynced_files = true;
   tell_agent(Act::kEndStretch);
 }
 
 void begin_stretch() {
   if (std::atomic_ref(own_page->has_shadows).load() == 0) return;
+  has_unsynced_files = true;
   reopen_shadows();
   tell_agent(Act::kBeginStretch);
 }
@@ -68,6 +84,12 @@ void note_arrival(const Position& position) {
   end_stretch();
   own_page->show(position);
   begin_stretch();
+}
+
+void sync_changed_files() {
+  if (!has_unsynced_files) return;
+  flush_streams();
+  has_unsynced_files = !tell_agent(Act::kEndStretch, O_SYNC);
 }
 
 }  // namespace polder::worker

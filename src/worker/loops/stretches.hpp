@@ -1,5 +1,5 @@
 // A stretch is what a worker does between two of its positions. Its agent orders changes to files
-// by them (agent/changes, agent/results). Both calls cost nothing in a stretch without a change.
+// by them (agent/changes, agent/results). The calls cost nothing while no file is changed.
 #pragma once
 
 #include "model/position.hpp"
@@ -10,5 +10,8 @@ namespace polder::worker {
 void note_sending(const Position& position);
 
 void note_arrival(const Position& position);
+
+// Before a save or the job's end: puts what the worker has written on disk.
+void sync_changed_files();
 
 }  // namespace polder::worker

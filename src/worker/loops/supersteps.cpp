@@ -9,6 +9,7 @@
 #include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
 #include "worker/loops/output_marks.hpp"
+#include "worker/loops/stretches.hpp"
 #include "worker/saves/control_spaces.hpp"
 #include "worker/saves/format_1.hpp"
 #include "worker/saves/old_messages.hpp"
@@ -286,6 +287,7 @@ void Supersteps::finish(const std::function<void()>& after_last_boundary) {
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
   after_last_boundary();
+  sync_changed_files();
   agent_.send_account(1.0);
   agent_.send(from_worker::Done{boundaries_.position()});
 }
@@ -353,6 +355,7 @@ void Supersteps::prepare_save() {
 void Supersteps::save(const SavePoint& point) {
   const ScopedTimer stopwatch(agent_.spent().saving);
   refuse_stray_writes();
+  sync_changed_files();
   Snapshot state;
   catalog_.save(state, agent_.prefaulted_memory());
   agent_.prefaulted_memory().clear();

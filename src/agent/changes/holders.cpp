@@ -1,0 +1,86 @@
+#include "agent/changes/holders.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "os/files/file_stamp.hpp"
+
+namespace polder::changes {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The process may end at any time.
+std::vector<fs::path> entries_of(pid_t process, const char* folder) {
+  std::vector<fs::path> entries;
+  std::error_code gone;
+  for (fs::directory_iterator at(fmt::format("/proc/{}/{}", process, folder), gone), end; at != end;
+       at.increment(gone)) {
+    entries.push_back(*at);
+  }
+  return entries;
+}
+
+// A descriptor's link has the mode that it was opened with.
+std::map<int, std::string> written_by(pid_t process) {
+  std::map<int, std::string> names;
+  std::error_code closed;
+  for (const fs::path& link : entries_of(process, "fd")) {
+    if (const auto stamp = stamp_of_link(link); stamp && (stamp->mode & S_IWUSR) != 0)
+      names[std::stoi(link.filename())] = fs::read_symlink(link, closed);
+  }
+  return names;
+}
+
+}  // namespace
+
+std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others) {
+  std::map<std::string, Holder> holders;
+  std::ifstream mappings(fmt::format("/proc/{}/maps", worker));
+  for (std::string line; std::getline(mappings, line);) {
+    const std::size_t path = line.find('/');
+    if (path != line.npos && line.find(" rw-s ") < path)
+      holders[line.substr(path)] = Holder::kWorker;
+  }
+  for (const auto& [descriptor, name] : written_by(worker)) {
+    holders[name] =
+        std::max(holders[name], descriptor > STDERR_FILENO ? Holder::kWorker : Holder::kOther);
+  }
+  for (const fs::path& thread : entries_of(worker, "task")) {
+    std::ifstream children(thread / "children");
+    for (pid_t child = 0; children >> child;) others.insert(child);
+  }
+  others.erase(worker);
+  for (const pid_t other : others) {
+    for (const auto& [descriptor, name] : written_by(other)) {
+      // A child inherits the worker's descriptors, whether it uses them or not.
+      if (descriptor <= STDERR_FILENO || !holders.contains(name)) holders[name] = Holder::kOther;
+    }
+  }
+  return holders;
+}
+
+bool is_writing(pid_t process, const std::string& name) {
+  return std::ranges::any_of(written_by(process),
+                             [&](const auto& one) { return one.second == name; });
+}
+
+// The kernel refuses a lease on such a file, and NFS on most. The default signal for a lease's end
+// would be fatal.
+bool has_writer(const std::string& file) {
+  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct statfs system {};
+  return opened && ::fstatfs(opened.get(), &system) == 0 && system.f_type != NFS_SUPER_MAGIC &&
+         ::fcntl(opened.get(), F_SETSIG, SIGURG) == 0 &&
+         ::fcntl(opened.get(), F_SETLEASE, F_RDLCK) < 0 && errno == EAGAIN;
+}
+
+}  // namespace polder::changes

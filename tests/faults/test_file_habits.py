@@ -1,0 +1,139 @@
+"""After a fault, each habit must have left the files that it leaves without Polder."""
+
+import shutil
+
+import pytest
+
+from faults import file_habits
+from faults.file_habits import HABITS, MOMENTS
+from faults.test_power_cuts import mount_disks  # noqa: F401
+from local_cluster import run, wait_until
+from scripted import PYTHON, PYTHON_ENV
+
+# A resume makes every change since its save again.
+RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
+FILLING = ["fills_its_own_file", "clears_old_frames", "holds_a_file_that_is_renamed"]
+
+
+def contents(folder):
+    return {
+        str(path.relative_to(folder)): None if path.is_dir() else path.read_text()
+        for path in folder.rglob("*")
+    }
+
+
+class Trial:
+    def __init__(self, start_job, path, monkeypatch):
+        self.start_job, self.path, self.monkeypatch = start_job, path, monkeypatch
+        self.arrivals = 0
+
+    def prepare(self, names, pods=2):
+        self.names, self.ranks = names, 3 * pods
+        for name in names:
+            (self.path / "serial" / name).mkdir(parents=True)
+            (self.path / "out" / name).mkdir(parents=True)
+        for now in MOMENTS:
+            for rank in range(self.ranks):
+                file_habits.act(names, self.path / "serial", now, rank)
+        self.monkeypatch.chdir(self.path)
+
+    def start(self, options="", directory="job", prefix=(), **env):
+        flags = f"--shape {self.ranks // 3}x3 --local {self.ranks} --spares 1 --dead-after 20"
+        self.job = self.start_job(
+            f"{flags} --save-every job=4 --save-every pod=1000 {options}",
+            *prefix,
+            *PYTHON,
+            file_habits.__file__,
+            *(f"habit:{name}" for name in self.names),
+            env={**PYTHON_ENV, **env},
+            directory=self.path / directory,
+            prefix=["env", "--chdir", self.path / "out"],
+        )
+        self.await_arrivals(self.ranks)
+        self.job.wait_for(lambda now: now["saved"] == 4)
+
+    def await_arrivals(self, more):
+        self.arrivals += more
+        has_ended = lambda: self.job.launcher.poll() is not None
+        wait_until(
+            lambda: len([*self.path.glob("arrived-*")]) == self.arrivals or has_ended(), "the gate"
+        )
+        assert not has_ended(), self.job.stderr
+
+    def crash(self, pod):
+        status = self.job.wait_for(lambda now: all(one["protected"] for one in now["pods"]))
+        before = status["pods"][pod]["rollbacks"]
+        self.job.signal_machine(next(one for one in status["machines"] if one["pod"] == pod))
+        self.await_arrivals(3)
+        self.job.wait_for(lambda now: now["pods"][pod]["rollbacks"] > before)
+
+    def finish(self):
+        (self.path / "go").touch()
+        assert self.job.finish().status == 0, self.job.stderr
+        assert contents(self.path / "out") == contents(self.path / "serial")
+
+
+@pytest.fixture
+def trial(start_job, tmp_path, monkeypatch):
+    return Trial(start_job, tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("pods", [(0,), (1, 1)], ids=str)
+def test_through_crashes(trial, pods):
+    trial.prepare([*HABITS])
+    trial.start()
+    for pod in pods:
+        trial.crash(pod)
+    trial.finish()
+
+
+def test_through_a_resume_and_a_crash(trial):
+    trial.prepare(RESUMABLE)
+    trial.start()
+    trial.job.kill()
+    trial.start(RESUMED="1")
+    trial.crash(1)
+    trial.finish()
+
+
+def test_through_a_resume_of_pods_that_the_plan_leaves_out(trial):
+    trial.prepare(RESUMABLE)
+    trial.start("--watched-pods 1")
+    trial.job.kill()
+    trial.start("--watched-pods 1", RESUMED="1")
+    trial.finish()
+
+
+def test_through_a_power_cut(mount_disks, trial):  # noqa: F811
+    disks = mount_disks(trial.path / "out", trial.path / "disk")
+    (trial.path / "out/lost+found").rmdir()
+    trial.prepare(FILLING)
+    assert run("sync", "--file-system", trial.path / "out").status == 0
+    trial.start(directory="disk/job")
+    trial.job.kill()
+    for disk in disks:
+        disk.cut_power()
+    trial.start(directory="disk/job")
+    trial.finish()
+
+
+@pytest.mark.parametrize("fate", ["lost", "moved"])
+def test_through_a_resume_without_the_old_folder(trial, fate):
+    options = f"--archive {trial.path}/archive" if fate == "lost" else ""
+    trial.prepare(FILLING)
+    trial.start(options)
+    trial.job.kill()
+    (trial.path / "elsewhere").mkdir()
+    moved = (trial.path / "job").rename(trial.path / "elsewhere/job")
+    if fate == "lost":
+        shutil.rmtree(moved)
+    trial.start(options, "elsewhere/job")
+    trial.finish()
+
+
+@pytest.mark.parametrize("redirection", [">>../log", ">../log"])
+def test_all_ranks_may_send_their_standard_output_to_one_file(trial, redirection):
+    trial.prepare(FILLING)
+    trial.start(prefix=["sh", "-c", f'exec "$@" {redirection}', "-"])
+    trial.crash(1)
+    trial.finish()

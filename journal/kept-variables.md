@@ -43,7 +43,7 @@ A superstep that left by `break` cannot be kept from running again. Its body is 
 
 It could still overwrite newer files through an older mapping or a child process. The plan was to fail the job in both cases. Mappings turned out to have a right answer in 30 lines: map the same file
 privately over them for that superstep, and shared again afterwards (`src/worker/loops/mappings.hpp`). A child cannot share the overlay, so it is not started, and the job fails by name.
-`vfork` cannot be wrapped, as it returns twice on one stack, so its child is stopped at `execve`, `execv` or `execvp`. That is how Python starts processes. A `vfork` with `execl`, and a raw `clone`, are not seen.
+`vfork` cannot be wrapped, as it returns twice on one stack, so its child is stopped at any call of the `exec` family. That is how Python starts processes. Raw system calls are not seen.
 
 ## Old saves
 

@@ -34,6 +34,21 @@ A worker that observes afresh may write other bytes than before, so nothing coun
 
 The agent decides, and not the worker's [overlay](kept-variables.md#files-in-a-superstep-that-runs-again), since a replay may start processes.
 
+## What independent testing added
+
+The first rule looked only at other pods' later changes. Testing by a model broke it in over a dozen ways, which bugs/ has one by one. They came to five additions:
+
+| addition | in `Judge` |
+|---|---|
+| On the way back, the worker's own saved changes stand too. | `is_saved` |
+| A file's last change is not repeated while the file still shows it. | `is_still_shown` |
+| The pod's own rename or removal carries off what others had written. | `is_overtaken`, `shares_fate_of_folder` |
+| A rename that will be made again is first taken back, if nothing would write its source again. | `renames_to_undo` |
+| Files and notes are synced before a save. | |
+
+We again weighed making every change only once. It would break pod-mates that pass values through one name, and static tools that read a scratch file, so a pod's own files with several versions are still written again.
+The host of an MPI program had passed through this rule by oversight, on top of its own. It is now exempt.
+
 ## The race that is left
 
 A replay finds no later note and opens the file. Another pod then makes its first change. Only a lock could prevent that. But each note comes before its change, so the agent reads the notes again once the replay has closed the file, and fails the job if a later one has come.
@@ -61,6 +76,10 @@ So a superstep that changes a file costs 0.3 to 0.5 ms more, for two appends and
 
 ## What is left
 
+- [A pod-mate cannot read a shadow](bugs/replay-cannot-enter-list-or-share-its-shadows.md), [a resume doubles appends](bugs/shared-log-gets-lines-twice-after-a-drain-or-a-resume.md), and [Python's buffers are not flushed](bugs/stop-or-drain-loses-the-buffered-records-of-an-open-file.md).
+- A rename is not taken back if its source's name is used again, as in a rotation. An open shadow does not follow such a rename either. Both are from reading.
+- Notes that a user has deleted are not missed, and saves of 0.4.0 have none. The way back then writes every file again, as 0.4.0 did.
+- The C library's `glob` and `fdopendir` list a real folder without the shadows in it.
 - Bytes that are written through a descriptor or a mapping after a boundary [are not heard](bugs/replay-repeats-unheard-edits.md).
 - A worker that has started again reads all agents' files in a notebook, at its first change there. If each of 4,096 machines writes plain files to one mount, a resume thus opens 16 million. Merging them as a run ends would mend that.
 - A value that was observed afresh, and then a second crash before the write that uses it, leaves the note of the first execution in force.

@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Union
+from typing import BinaryIO, Union
 
 Moment = Union[int, str]
 Habit = Callable[[Path, Moment, int], None]
@@ -21,6 +21,7 @@ Habit = Callable[[Path, Moment, int], None]
 MOMENTS: list[Moment] = ["before", 0, 1, "between", 2, 3, 4, 5, 6, 7, "after"]
 HABITS: dict[str, Habit] = {}
 open_files: dict[Path, int] = {}
+streams: dict[Path, BinaryIO] = {}
 
 
 def habit(function: Habit) -> Habit:
@@ -98,6 +99,11 @@ def merges_between_loops(out: Path, now: Moment, rank: int) -> None:
 @habit
 def merges_in_a_superstep(out: Path, now: Moment, rank: int) -> None:
     merge_parts(out, now, rank, 4, 5)
+
+
+@habit
+def merges_just_before_the_fault(out: Path, now: Moment, rank: int) -> None:
+    merge_parts(out, now, rank, 3, 7)
 
 
 @habit
@@ -213,6 +219,45 @@ def begins_a_log_anew(out: Path, now: Moment, rank: int) -> None:
 def rewrites_its_status(out: Path, now: Moment, rank: int) -> None:
     if now in ("before", 5) and rank == 3:
         (out / "status").write_text(str(now)[0])
+
+
+@habit
+def holds_a_stream_of_c(out: Path, now: Moment, rank: int) -> None:
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    if (now, rank) == ("before", 3):
+        open_files[out] = libc.fopen(bytes(out / "series"), b"w")
+    if isinstance(now, int) and rank == 3:
+        libc.fseek(ctypes.c_void_p(open_files[out]), ctypes.c_long(now), os.SEEK_SET)
+        libc.fputs(b"%d" % now, ctypes.c_void_p(open_files[out]))
+    if (now, rank) == ("after", 3):
+        libc.fclose(ctypes.c_void_p(open_files[out]))
+
+
+@habit
+def buffers_its_rows(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == ("before", 3):
+        streams[out] = (out / "series").open("wb")
+    if isinstance(now, int) and rank == 3:
+        streams[out].write(b"%d" % now)
+    if (now, rank) == ("after", 3):
+        streams[out].close()
+
+
+@habit
+def leaves_a_note_for_a_mate(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == (4, 3):
+        (out / "note").write_text("3.1")
+    if (now, rank) == (5, 4):
+        assert (out / "note").read_text() == "3.1"
+    if (now, rank) == (6, 0):
+        (out / "note").unlink()
+
+
+@habit
+def logs_in_turn(out: Path, now: Moment, rank: int) -> None:
+    if now == rank:
+        append(out / "log", now)
 
 
 def act(names: Iterable[str], out: Path, now: Moment, rank: int) -> None:

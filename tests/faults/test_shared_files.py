@@ -52,10 +52,13 @@ class Folder:
     def open(self, gate):
         (self.path / gate).touch()
 
-    def crash(self):
+    def crash(self, rank=None):
         status = self.job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
         before = status["pods"][1]["rollbacks"]
-        self.job.signal_machine(next(one for one in status["machines"] if one["pod"] == 1))
+        machines = [one for one in status["machines"] if one["pod"] == 1]
+        if rank is not None:
+            machines = [one for one in machines if one["workers"][0]["rank"] == rank]
+        self.job.signal_machine(machines[0])
         self.job.wait_for(lambda now: now["pods"][1]["rollbacks"] > before)
 
     def finish(self):
@@ -276,6 +279,87 @@ def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_i
     assert job.status()["saved"] == 3
     folder.start(body, save_every=3)
     assert folder.finish() == {"table": "later"}
+
+
+def test_a_rename_of_a_version_that_a_replay_has_put_back_fails_by_name(folder):
+    body = """
+        for step in job.supersteps(6):
+            if step.number in (3, 4) and job.rank == 3:
+                if step.number == 4 and os.path.exists("../crashed"):
+                    gate("midway")
+                write("new", f"superstep {step.number}")
+                os.rename("new", "latest")
+            if step.number == 5:
+                gate("go")
+                if job.rank == 0:
+                    os.rename("latest", "warning")
+                    Path("../midway").touch()
+    """
+    job = folder.start(body, save_every=3)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 3)
+    folder.open("crashed")
+    folder.crash()
+    folder.await_gate("midway", ranks=1)
+    folder.open("go")
+    assert job.finish().status == 1
+    assert f"{folder.path}/out/latest may be wrong" in job.stderr
+    folder.start(body, save_every=3)
+    assert folder.finish() == {"warning": "superstep 4"}
+
+
+def test_a_superstep_that_runs_again_brings_back_no_file(folder):
+    body = """
+        for step in job.supersteps():
+            if job.rank == 3:
+                write("alert", "leave the town")
+                write("map.part", "a map")
+            break
+        for step in job.supersteps(4):
+            if (step.number, job.rank) == (1, 3):
+                os.remove("alert")
+                os.rename("map.part", "map")
+            if step.number == 3:
+                gate("go")
+    """
+    job = folder.start(body, save_every=4)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 4)
+    folder.crash()
+    folder.open("go")
+    assert folder.finish() == {"map": "a map"}
+
+
+@pytest.mark.xfail(strict=True, reason="a closed boundary orders no first execution")
+def test_the_later_write_stands_behind_a_closed_boundary(folder):
+    body = """
+        job.array("row", (6,), np.int8, halo=1, access=polder.Access.CLOSED)
+        for step in job.supersteps(3):
+            if (step.number, job.rank) == (1, 5):
+                gate("go")
+                write("latest", "superstep 1")
+            if (step.number, job.rank) == (2, 0):
+                write("latest", "superstep 2")
+                Path("../go").touch()
+    """
+    folder.start(body)
+    assert folder.finish() == {"latest": "superstep 2"}
+
+
+def test_a_child_that_is_not_heard_takes_the_survivors_back(folder):
+    body = """
+        grid = polder.Stencil(job, "grid", (60, 60), 1)
+        for step in job.supersteps(3):
+            if (step.number, job.rank) in [(0, 3), (1, 4)]:
+                subprocess.run(["/bin/sh", "-c", f"echo {step.number} >latest"], env={})
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(body)
+    folder.await_gate("go")
+    folder.crash(rank=3)
+    folder.open("go")
+    assert folder.finish() == {"latest": "1\n"}
 
 
 @pytest.fixture

@@ -124,6 +124,10 @@ void starts_a_child_and_breaks(Job& job, const std::string& way,
       ::execv(words[0], arguments);
       ::_exit(1);
     }
+    if (way == "execl" && ::vfork() == 0) {
+      ::execl(words[0], words[0], words[1], words[2], nullptr);
+      ::_exit(1);
+    }
     ::wait(nullptr);
     if (step.number() == 0) break;
   }

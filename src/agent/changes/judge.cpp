@@ -344,6 +344,34 @@ std::vector<std::string> Judge::later_names(const std::string& name) const {
   return found;
 }
 
+std::optional<std::string> Judge::consumed_file_in(const std::string& folder) const {
+  const auto has_consumed = [&](const Author& author, const Note& note) {
+    return author.rank == worker_.rank && note.has_consumed &&
+           note.first_removal == worker_.now.stretch &&
+           (author.run != run_.id || note.noted_in < worker_.view);
+  };
+  const auto stands = [&](const Author& author, const Note& note) {
+    return note.has_written && begins_with_standing_change(author, note);
+  };
+  const std::string prefix = folder + '/';
+  for (auto at = notebook_.all().lower_bound(prefix);
+       at != notebook_.all().end() && at->first.starts_with(prefix); ++at) {
+    const auto& [name, notes] = *at;
+    if (name.find('/', prefix.size()) == name.npos && any(notes, has_consumed) &&
+        any(notes, stands) && !stamp_of_link(name))
+      return name;
+  }
+  return std::nullopt;
+}
+
+bool Judge::was_published_here(const std::string& name) const {
+  return stamp_of_link(name) &&
+         any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+           return author.rank == worker_.rank && note.has_written && !note.renamed_with.empty() &&
+                  note.last.stretch == worker_.now.stretch;
+         });
+}
+
 bool Judge::was_removed_for_good(const std::string& name) const {
   const auto is_past = [&](const Author& author, const Note& note) {
     return precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);

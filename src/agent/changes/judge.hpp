@@ -48,6 +48,7 @@ class Judge {
   Verdict verdict_on(const std::string& name, Kind kind) const;
 
   // Whether an earlier execution has ended this stretch, and changed this file there or later.
+  bool has_ended_stretch() const;
   bool is_repeat(const std::string& name) const;
 
   // Whether a later change stands, and would be lost if this one were made after it.
@@ -71,6 +72,11 @@ class Judge {
   // Where renames have taken what had this name, which is now free. Several, if that is unclear.
   std::vector<std::string> later_names(const std::string& name) const;
 
+  // A file of this folder that an earlier execution of this stretch has read and removed, and that
+  // nobody writes again. And whether such an execution has put this file in place by a rename.
+  std::optional<std::string> consumed_file_in(const std::string& folder) const;
+  bool was_published_here(const std::string& name) const;
+
   // Whether the name's last change, or that of a folder above, was a removal before `start`.
   bool was_removed_for_good(const std::string& name) const;
 
@@ -85,7 +91,6 @@ class Judge {
                     const std::optional<Moment>& theirs) const;
   bool is_followed(const Notes& notes) const;
   bool begins_with_standing_change(const Author& author, const Note& note) const;
-  bool has_ended_stretch() const;
   bool is_overtaken(const std::string& name, Kind kind) const;
   bool is_saved(const std::string& name, Kind kind) const;
   bool is_still_shown(const std::string& name, Kind kind) const;

@@ -30,6 +30,7 @@ void Note::add(const Note& other) {
   has_appended |= other.has_appended;
   has_written |= other.has_written;
   has_edited_within |= other.has_edited_within;
+  has_consumed |= other.has_consumed;
   has_versions |= other.has_versions;
   rests_on_observation |= other.rests_on_observation;
   first_in_loop = least(first_in_loop, other.first_in_loop);

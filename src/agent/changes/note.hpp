@@ -51,6 +51,7 @@ struct Note {
   bool has_appended = false;
   bool has_edited_within = false;  // in some stretch that did not make the file longer
   bool has_versions = false;       // it was replaced twice in one stretch
+  bool has_consumed = false;       // it has read the file, and removed it in the same superstep
   bool rests_on_observation = false;
   std::set<std::string> renamed_with;
   ViewNumber noted_in{};
@@ -62,8 +63,8 @@ struct Note {
 
   void add(const Note& other);  // in any order, and any number of times
   POLDER_FIELDS(first, last, replaced, first_in_loop, first_removal, size_left, holder, has_written,
-                has_appended, has_edited_within, has_versions, rests_on_observation, renamed_with,
-                noted_in, made_in, repeated_from)
+                has_appended, has_edited_within, has_versions, has_consumed, rests_on_observation,
+                renamed_with, noted_in, made_in, repeated_from)
 };
 
 using Notes = std::map<Author, Note>;

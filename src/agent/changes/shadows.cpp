@@ -7,8 +7,27 @@
 #include "os/files/files.hpp"
 
 namespace polder::changes {
+namespace {
 
 namespace fs = std::filesystem;
+
+// A replay may copy one file in each superstep, so only the blocks that differ are written.
+void bring_up_to_date(const Descriptor& copy, const std::string& file, const std::string& what) {
+  const Descriptor source(checked(::open(file.c_str(), O_RDONLY | O_CLOEXEC), what));
+  std::array<char, 1 << 16> wanted;
+  std::array<char, 1 << 16> held;
+  for (off_t at = 0;;) {
+    const ssize_t size = checked(::pread(source.get(), wanted.data(), wanted.size(), at), what);
+    if (size == 0) return;
+    const std::string_view block(wanted.data(), size);
+    if (::pread(copy.get(), held.data(), size, at) != size ||
+        block != std::string_view(held.data(), size))
+      write_all_at(copy.get(), block, at, what);
+    at += size;
+  }
+}
+
+}  // namespace
 
 Shadows::~Shadows() {
   std::error_code left;
@@ -40,11 +59,13 @@ bool Shadows::copy(const std::string& name, const std::string& file, bool needs_
     fs::create_directory(path);
     return false;
   }
-  if (stamp && needs_bytes) return fs::copy_file(file, path, fs::copy_options::overwrite_existing);
-  const std::string what = "cannot write " + path.string();
-  const Descriptor empty(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), what));
-  checked(::ftruncate(empty.get(), stamp ? static_cast<off_t>(stamp->size) : 0), what);
-  return false;
+  const std::string what = "cannot copy " + file + " to " + path.string();
+  const mode_t mode = 0600 | (stamp ? stamp->mode & 0777 : 0);
+  const Descriptor shadow(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, mode), what));
+  checked(::ftruncate(shadow.get(), stamp ? static_cast<off_t>(stamp->size) : 0), what);
+  if (!stamp || !needs_bytes) return false;
+  bring_up_to_date(shadow, file, what);
+  return true;
 }
 
 bool Shadows::move(const std::string& from, const std::string& name) {

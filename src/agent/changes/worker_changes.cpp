@@ -59,6 +59,13 @@ bool is_untouched(const std::string& name, const std::optional<FileStamp>& befor
       name));
 }
 
+[[noreturn]] void refuse_missed(const std::string& name) {
+  throw UsageError(fmt::format(
+      "a superstep that runs again looks for {}, which it has read and removed. Put the file back "
+      "and resume, or start anew. Put the result in place by a rename before you remove its parts",
+      name));
+}
+
 }  // namespace
 
 bool is_draft(std::string_view path) {
@@ -97,10 +104,15 @@ void WorkerChanges::set_in_page(std::size_t offset, bool value) {
 
 std::string WorkerChanges::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
+  if (request.moves > moves_) read_.clear();
   moves_ = std::max(moves_, request.moves);
+  const std::size_t key = std::hash<std::string_view>()(request.path.data());
+  if (request.act == Act::kOpen) read_.insert(key);
+  is_consuming_ = request.act == Act::kRemove && read_.contains(key);
   // The removal of a tree begins with a look at its root.
   const bool may_change =
-      request.writes() || (request.act == Act::kStatLink && has_started_again());
+      request.writes() ||
+      ((request.act == Act::kStatLink || request.act == Act::kList) && has_started_again());
   if (!may_change && request.act < Act::kEndStretch && shadows_.is_unused()) return {};
   read_page();
   // A child does not know where the worker is.
@@ -207,6 +219,16 @@ bool WorkerChanges::is_overtaken(const Change& change) {
     if (shadows_.current(change.name) != nullptr) return true;
     if (remade_.contains(change.name)) return false;
   }
+  if (missed_) {
+    const Judge judge = judge_of(change.name);
+    if (judge.is_repeat(change.name) && stamp_of_link(change.name) && change.kind != Kind::kRemove)
+      return true;
+    if (change.kind == Kind::kReplace && judge.was_published_here(change.name)) {
+      missed_.reset();
+      return true;
+    }
+    if (change.kind == Kind::kReplace && stamp_of_link(change.name)) refuse_missed(*missed_);
+  }
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
   return verdict == Verdict::kOvertaken;
@@ -242,6 +264,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
             .has_appended = kind == Kind::kAppend,
             .has_versions =
                 kind == Kind::kReplace && std::exchange(changed.is_replaced, true) && size > 0,
+            .has_consumed = is_consuming_,
             .rests_on_observation = execution_.has_observed,
             .noted_in = execution_.view};
   if (replaces(kind)) note.replaced = now;
@@ -353,6 +376,10 @@ std::string WorkerChanges::link(const std::string& from, const std::string& to, 
 }
 
 std::string WorkerChanges::list(const std::string& folder) {
+  if (has_started_again() && !execution_.is_on_way_back && !missed_) {
+    missed_ = judge_of(folder).consumed_file_in(folder);
+    if (missed_) set_in_page(offsetof(Page, has_changed), true);
+  }
   if (std::string shadow = look(folder, false); !shadow.empty()) return shadow;
   std::set<std::string> differing;
   const std::string prefix = folder + '/';
@@ -400,6 +427,9 @@ void WorkerChanges::close_repeats(bool is_stretch_over) {
 
 void WorkerChanges::end_stretch(pid_t worker) {
   close_repeats(true);
+  if (const auto missed = std::exchange(missed_, {});
+      missed && !judge_of(*missed).has_ended_stretch())
+    refuse_missed(*missed);
   const Moment& now = execution_.now;
   std::set<pid_t> writers;
   for (const auto& [name, changed] : changed_) writers.insert(changed.process);

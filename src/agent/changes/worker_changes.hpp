@@ -90,6 +90,9 @@ class WorkerChanges {
   Shadows shadows_;
   std::map<std::string, Changed> changed_;  // in this stretch
   std::set<std::string> remade_;            // names that were free, and that the way back has used
+  std::set<std::size_t> read_;              // hashes of the paths, since the last move
+  bool is_consuming_ = false;               // the present call removes one of those
+  std::optional<std::string> missed_;       // a consumed file, by a listing in this stretch
   std::set<Notebook*> taken_up_;
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;

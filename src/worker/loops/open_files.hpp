@@ -14,4 +14,7 @@ std::string path_of(int descriptor);      // under /proc
 Descriptor open_like(int descriptor, const std::filesystem::path& path, int more_flags = 0);
 void replace(int descriptor, const Descriptor& other);
 
+// Those of C and of gfortran. A worker that is ended does not close them.
+void flush_streams();
+
 }  // namespace polder::worker

@@ -1,9 +1,7 @@
 #include "worker/loops/stretches.hpp"
 
-#include <dlfcn.h>
 #include <sys/mman.h>
 
-#include <cstdio>
 #include <optional>
 
 #include "os/ipc/input_socket.hpp"
@@ -23,15 +21,6 @@ bool has_unsynced_files = false;
 bool tell_agent(Act act, int flags = 0) {
   input_socket::Path answer;
   return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer) == answer.data();
-}
-
-// Those of C and of gfortran. A worker that is ended does not close them.
-void flush_streams() {
-  std::fflush(nullptr);
-  const auto flush_unit =
-      reinterpret_cast<void (*)(const int*)>(::dlsym(RTLD_DEFAULT, "_gfortran_flush_i4"));
-  if (flush_unit == nullptr) return;
-  flush_unit(nullptr);
 }
 
 std::optional<std::string> file_of_shadow(const std::string& path) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "agent/changes/holders.hpp"
+#include "os/files/entry_log.hpp"
 #include "os/files/file_stamp.hpp"
 #include "os/files/files.hpp"
 
@@ -115,6 +116,15 @@ void Shadows::note(const std::string& name, Shadow shadow) {
 
 void Shadows::retire(const std::string& name) {
   if (shadows_.contains(name)) shadows_.at(name).is_current = false;
+}
+
+void Shadows::give_way_to(const std::string& name) {
+  retire(name);
+  for (fs::path folder = name; (folder = folder.parent_path()).has_relative_path();) {
+    if (current(folder) == nullptr || !fs::is_directory(path_of(folder))) continue;
+    fs::create_directories(folder);
+    retire(folder);
+  }
 }
 
 void Shadows::forget(const std::string& name) {

@@ -41,6 +41,7 @@ class Shadows {
 
   void note(const std::string& name, Shadow shadow);
   void retire(const std::string& name);
+  void give_way_to(const std::string& name);  // a change that is never diverted needs real folders
   void forget(const std::string& name);
 
  private:

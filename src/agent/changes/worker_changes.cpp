@@ -127,13 +127,13 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   // A process that has entered or opened a shadow folder gives paths that begin there.
   const std::string path = shadows_.name_behind(request.path.data());
   const std::string source = shadows_.name_behind(request.renamed.data());
-  if (is_draft(path)) return {};
-  const std::string name = name_of(path, request.flags);
-  if (may_change && has_started_again()) take_up(context_.notebook_for(name));
-  if (is_draft(source)) {
-    shadows_.retire(name);
+  if (is_draft(path) || is_draft(source)) {
+    if (request.writes() && request.act != Act::kRemove && !shadows_.all().empty())
+      shadows_.give_way_to(name_of(path, O_NOFOLLOW));
     return {};
   }
+  const std::string name = name_of(path, request.flags);
+  if (may_change && has_started_again()) take_up(context_.notebook_for(name));
   std::string other = act_on(name, source.empty() ? "" : name_of(source, O_NOFOLLOW), question);
   if (other == input_socket::kDone ||
       (path == request.path.data() && source == request.renamed.data()))

@@ -51,6 +51,8 @@ class Judge {
   bool has_ended_stretch() const;
   bool is_repeat(const std::string& name) const;
 
+  bool is_taken_back(const Notes& notes) const;
+
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;
 
@@ -96,7 +98,6 @@ class Judge {
   bool is_still_shown(const std::string& name, Kind kind) const;
   bool shares_fate_of_folder(const std::string& name, Kind kind) const;
   bool is_to_be_undone(const Rename& rename, const Author& author) const;
-  bool is_taken_back(const Notes& notes) const;
 
   const Run& run_;
   const Execution& worker_;

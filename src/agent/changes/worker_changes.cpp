@@ -212,6 +212,20 @@ Judge WorkerChanges::informed_judge_of(const std::string& name) {
   return judge_of(name);
 }
 
+// The earlier execution had that file, so what it has written is to be kept.
+bool WorkerChanges::would_lack_missed_file(const Change& change) {
+  const std::string& name = change.name;
+  if (change.kind == Kind::kRemove || !stamp_of_link(name)) return false;
+  const Judge judge = judge_of(name);
+  if (!judge.is_taken_back(context_.notebook_for(name).notes_on(name))) {
+    const bool is_result = change.kind == Kind::kReplace && judge.was_published_here(name);
+    has_kept_result_ |= is_result;
+    if (is_result || judge.is_repeat(name)) return true;
+  }
+  if (change.kind == Kind::kReplace && !has_kept_result_) refuse_missed(missed_.value());
+  return false;
+}
+
 bool WorkerChanges::is_overtaken(const Change& change) {
   if (!has_started_again()) return false;
   if (has_fresh_shadow(change.name)) return true;
@@ -219,16 +233,7 @@ bool WorkerChanges::is_overtaken(const Change& change) {
     if (shadows_.current(change.name) != nullptr) return true;
     if (remade_.contains(change.name)) return false;
   }
-  if (missed_) {
-    const Judge judge = judge_of(change.name);
-    if (judge.is_repeat(change.name) && stamp_of_link(change.name) && change.kind != Kind::kRemove)
-      return true;
-    if (change.kind == Kind::kReplace && judge.was_published_here(change.name)) {
-      missed_.reset();
-      return true;
-    }
-    if (change.kind == Kind::kReplace && stamp_of_link(change.name)) refuse_missed(*missed_);
-  }
+  if (missed_ && would_lack_missed_file(change)) return true;
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
   return verdict == Verdict::kOvertaken;
@@ -428,7 +433,7 @@ void WorkerChanges::close_repeats(bool is_stretch_over) {
 void WorkerChanges::end_stretch(pid_t worker) {
   close_repeats(true);
   if (const auto missed = std::exchange(missed_, {});
-      missed && !judge_of(*missed).has_ended_stretch())
+      !std::exchange(has_kept_result_, false) && missed && !judge_of(*missed).has_ended_stretch())
     refuse_missed(*missed);
   const Moment& now = execution_.now;
   std::set<pid_t> writers;

@@ -76,6 +76,7 @@ class WorkerChanges {
   Judge informed_judge_of(const std::string& name);
   void take_up(Notebook& notebook);
   void note_if_remade(const std::string& name);
+  bool would_lack_missed_file(const Change& change);
   bool is_overtaken(const Change& change);
   void note(const Change& change, pid_t process);
   bool has_fresh_shadow(const std::string& name) const;
@@ -93,6 +94,7 @@ class WorkerChanges {
   std::set<std::size_t> read_;              // hashes of the paths, since the last move
   bool is_consuming_ = false;               // the present call removes one of those
   std::optional<std::string> missed_;       // a consumed file, by a listing in this stretch
+  bool has_kept_result_ = false;            // that was made from it
   std::set<Notebook*> taken_up_;
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;

@@ -337,6 +337,8 @@ std::string WorkerChanges::rename(const std::string& from, const std::string& to
   const bool has_source = has_last_version(from);
   const bool keeps_source = has_source || (is_overtaken(removal) && judge_of(from).is_repeat(from));
   if (is_overtaken(arrival)) {
+    // A result that is kept from an unfinished execution now counts as this one's.
+    if (missed_ && !judge_of(to).is_repeat(to)) note(arrival, process);
     note_shadow(
         to, keeps_source ? shadows_.move(from, to) && has_source : shadows_.copy(to, from, true));
     if (keeps_source) {

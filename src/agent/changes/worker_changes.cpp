@@ -148,7 +148,7 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
 std::string WorkerChanges::act_on(const std::string& name, const std::string& source,
                                   const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
-  if (request.is_guarded) {
+  if (request.is_guarded && (request.renames() || shadows_.current(name) == nullptr)) {
     if (request.writes()) note_if_remade(name);
     return {};
   }

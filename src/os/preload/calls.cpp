@@ -153,8 +153,8 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
       continue;
     }
     only_read[descriptor % only_read.size()] = act == Act::kUpdate;
+    note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
-    note_if_begun(descriptor, flags);
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
       polder::write_notice::tell_of_open_file(descriptor);
     return opened;

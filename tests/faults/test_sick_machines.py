@@ -67,9 +67,9 @@ def test_an_automatic_resume_remembers_a_sick_machine(start_mixer):
 
 
 def test_a_machine_that_cannot_start_a_worker_gives_up_its_seat(start_mixer):
-    mixer, job = start_mixer("2x32", "--spares 1 --no-respawn --dead-after 10", machines=8)
-    *_, other, short = members(wait_until_whole(job, 4), 1)
-    limit = len(os.listdir(f"/proc/{short['pid']}/fd")) - 4
+    mixer, job = start_mixer("16", "--spares 1 --no-respawn --dead-after 10", machines=4)
+    *_, other, short = members(wait_until_whole(job, 4), 0)
+    limit = len(os.listdir(f"/proc/{short['pid']}/fd")) - 8
     resource.prlimit(short["pid"], resource.RLIMIT_NOFILE, (limit, limit))
     os.kill(other["workers"][0]["pid"], signal.SIGKILL)
     wait_until_protected(job, without=[short])

@@ -61,3 +61,31 @@ def test_a_resume_refuses_each_statement_that_changes_values(tmp_path, start_job
         for statement in statements:
             assert not is_resumed({file: statement}), statement
     assert is_resumed(IDLE)
+
+
+def test_a_resume_takes_statements_about_levees_and_wind(tmp_path, start_job):
+    path = scenario(tmp_path, "out", f"duration = {ENDLESS}", "1")
+    (tmp_path / "tide.csv").write_text(f"0,0.5\n{ENDLESS},0.5\n")
+    wind = cube(np.ones((3, 4, 5)), "m/s", HALF * np.arange(3), {"units": "s"})
+    x, y = wind.x[0].item(), wind.y[0].item()
+    wind = wind.assign_coords(x=x + 900 * np.arange(5), y=y - 900 * np.arange(4))
+    wind.to_netcdf(tmp_path / "wind.nc", engine="scipy")
+    line = f"LINESTRING ({x + 80} {y},{x + 80} {y - 90})"
+    (tmp_path / "levee.csv").write_text(f'WKT,crest\n"{line}",30\n')
+    text = path.read_text() + '\n[[levee]]\nfile = {file = "levee.csv"%s}\ncrest = "crest"\n'
+    text += '[[wind]]\nnorth = 0\neast = {file = "wind.nc"%s}\n'
+    path.write_text(text % ("", ""))
+    job = start_job(SELDOM_SAVED, *flood(path))
+    wait_for(job, lambda: reached(tmp_path / "out") > 0, "a second row")
+    stop(job)
+    saved = job.status()["saved"]
+
+    def resume(*statements):
+        path.write_text(text % statements)
+        options = f"{SELDOM_SAVED} --accept-changed-inputs"
+        return start_job(options, *flood(path), directory=job.directory)
+
+    for harmful in (', unit = "ft"', ""), ("", ', time_unit = "min"'):
+        assert "changes no value" in resume(*harmful).finish().stderr
+    of_wind = ', time_unit = "s", spacing = "uneven", height = 10, standard_name = "eastward_wind"'
+    resume(', unit = "m"', of_wind).wait_for_superstep(saved + 21)

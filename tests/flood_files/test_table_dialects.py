@@ -119,6 +119,12 @@ def test_a_rating_may_say_whose_gallons_it_has(folder):
     assert outflow("0.0526168 m3/s", 100) == pytest.approx(outflow("m3/s", 5.26168), rel=1e-4)
 
 
+def test_a_field_of_a_date_format_is_no_wider_than_an_int(folder):
+    (folder.path / "t.csv").write_text("time,level\n2024-07-01,1\n2024-07-02,1")
+    sections = LEVEL.replace(" }", f', date_format = "%{2**32 + 4}Y-%m-%d" }}')
+    assert "does not fit date_format" in folder.refusal(sections, **SETTINGS)
+
+
 def test_a_direction_may_be_in_tens_of_degrees(folder):
     sections = DIRECTION.replace('"t.csv"', '{ file = "t.csv", unit = "10 deg" }')
     assert value_at_start(folder, sections, "0,27\n60,27") == pytest.approx([270])

@@ -74,7 +74,9 @@ struct Parsed {
 };
 
 std::optional<Parsed> parse(const std::string& text, const std::string& format) {
-  if (text.size() > kLongestDate) return std::nullopt;
+  static const std::regex wide_field(
+      R"(%0{0,9}([1-9]\d|0{9}))");  // which overflows the library's int
+  if (text.size() > kLongestDate || std::regex_search(format, wide_field)) return std::nullopt;
   // Seconds may have any decimals, and hydrologists end a day at 24:00.
   static const std::regex decimals(R"((:\d\d\.\d{3})\d+)");
   static const std::regex day_end(R"(([ T])24(:?00(:00)?)$)");

@@ -81,3 +81,16 @@ All eleven fuzzers ran for ten minutes each on a busy host, with 2.4 to 5 minute
 39,000. The others saw 0.36 to 6.2 million. Under `asan`, 100 tests with real processes passed with no report before the run was stopped.
 
 On a Debian 12 fresh from `debootstrap`, `scripts/demo` passed. `scripts/test` on 2 cores passed the 818 C++ tests there, and 222 of the others before it was stopped.
+
+## At `0b9c7b89`
+
+Ten fuzzers ran on three shared cores. `fuzz_scenario` found that a grid with one row of latitudes was read out of bounds, and `fuzz_units` found
+[an overflow](bugs/wide-field-of-a-date-format-overflows.md). Both are mended. These then ran for ten minutes each, and found nothing:
+
+| target | inputs | target | inputs |
+|---|---|---|---|
+| `fuzz_books` | 210,000 | `fuzz_image` | 14,000 |
+| `fuzz_envoy` | 1,370,000 | `fuzz_logs` | 773,000 |
+| `fuzz_flood_text` | 89,000 | `fuzz_scenario` | 34,000 |
+| `fuzz_grpc` | 2,749,000 | `fuzz_trunk` | 1,090,000 |
+| `fuzz_hosts` | 948,000 | | |

@@ -6,7 +6,7 @@
 
 **Cause:** Only the first and last times were checked.
 
-**Fix:** An interval with much shorter ones on both sides is a gap, and is refused unless `spacing = "uneven"`. That holds within and between the versions of a live file too.
+**Fix:** An interval with much shorter ones on both sides is a gap, and is refused unless `spacing = "uneven"`. That holds within and between the versions of a live file too, which no test shows yet.
 
 **Test:** `tests/flood_files/test_weather_dialects.py`.
 

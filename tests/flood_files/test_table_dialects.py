@@ -85,6 +85,9 @@ def test_an_ordinary_series_is_read(folder, sections, text, values):
         (LEVEL, "YEAR,DOY,HR,level\n2024,183,0,1\n2024,183,1,1", "parts of a date"),
         (LEVEL, "year,month,day,time,level\n2024,7,1,0,1\n2024,7,1,100,1", "t.csv:"),
         (WIND, "time,wind,direction\n0,20,W\n60,20,W", '"W" is not a number'),
+        (LEVEL, "anno,mese,giorno,hour,level\n2024,7,1,0,1\n2024,7,1,1,1", "parts of a date"),
+        (SPEED, "time,wind_speed_80m (m/s)\n0,9\n60,9", "is not the wind speed"),
+        (PRESSURE, "0,1025\n40,999.9\n60,1025", "t.csv:2: 999.9 looks like a mark"),
         (WIND, "0,20,W\n60,20,W", '"W" may be the direction'),
         (DIRECTION, "time,wind_to_direction (degrees)\n0,90\n60,90", "whence it blows"),
         (DIRECTION, "time,Wind Dir (10s deg)\n0,27\n60,27", 'unit = "10 deg"'),
@@ -135,6 +138,7 @@ def test_a_direction_may_be_in_tens_of_degrees(folder):
     [
         ("a;8;0,5\nb;1.200;1", ':3: "1.200" could be thousands'),
         ("a;8;0.5\nb;1,200;1", ':3: "1,200" could be thousands'),
+        ("control;8;1\n# 1;9;1", ':3: "# 1" could name a member'),
         ("control;8;1\n#1;9;1", ':3: "#1" could name a member'),
         ("a;8;0,5\nb;1,200;1\n# c;9;1\n#note\nrun #1;9;1", ""),
     ],

@@ -103,6 +103,7 @@ CLOCKS = {
     "runs and valid times": lambda data: by_runs(data).assign_coords(valid_time=("time", TIMES)),
     "longer steps": lambda data: data.isel(time=[4, 5, 6, 9, 12]),
     "gap outside the run": lambda data: data.isel(time=[0, 1, 6, 7, 8]),
+    "gap at the end?": lambda data: data.isel(time=[0, 3, 12]),
     "gap?": lambda data: data.isel(time=[0, 1, 11, 12]),
     "date in an attribute?": lambda data: counted(data).assign_attrs(initial_time="01/31/2024"),
     "date in an odd unit?": lambda data: counted(data, "hours_since_2024-01-31 12:00"),

@@ -62,12 +62,12 @@ std::vector<std::size_t> columns_of_values(const Header& header) {
 // "#2,1.4" may be the member #2, or the member 2 that is to be left out.
 void refuse_member_as_note(const TextLine& row, const Header& header) {
   const std::vector<std::string> cells = cells_in(row.text, header.separator);
-  if (cells.size() < header.labels.size() || cells[0].starts_with("# ") ||
-      cells[0].starts_with("##"))
+  const bool has_gap = cells.empty() || cells[0].starts_with("# ") || cells[0].starts_with("##");
+  if (cells.size() < header.labels.size() || (has_gap && !parse_number(trimmed(cells[0], "# "))))
     return;
   refuse(
       row.place,
-      R"("{:.60}" could name a member or begin a note. Take the # out of a name, or put a space after that of a note.)",
+      R"("{:.60}" could name a member or begin a note. Take the # out of a name, or begin the note with "# note:".)",
       cells[0]);
 }
 

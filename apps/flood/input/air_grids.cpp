@@ -251,19 +251,22 @@ AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Ter
 }
 
 // A forecast's steps may lengthen, so a gap has shorter intervals on both sides. At either end, it
-// is more than the threefold step from 1 hour to 3.
+// is more than a change from 1 hour to 3, or from 3 to 6.
 void refuse_gaps(const AirFile& file, std::span<const double> times, double from, double until) {
   constexpr double kHarmless = 3600;
   if (file.is_uneven || times.size() < 3) return;
   const std::size_t last = times.size() - 2;
   const auto length = [&](std::size_t at) { return times[at + 1] - times[at]; };
+  const auto longest_beside = [&](std::size_t at) {
+    return (length(at) > kHarmless ? 2 : 3) * length(at);
+  };
   std::vector<double> shortest_after(last + 1, HUGE_VAL);
   for (std::size_t at = last; at > 0; --at)
     shortest_after[at - 1] = std::min(shortest_after[at], length(at));
   double shortest = HUGE_VAL;
   for (std::size_t at = 0; at <= last; shortest = std::min(shortest, length(at++))) {
-    const double longest = at == 0      ? 3 * length(1)
-                           : at == last ? 3 * length(at - 1)
+    const double longest = at == 0      ? longest_beside(1)
+                           : at == last ? longest_beside(at - 1)
                                         : kLongestInterval * std::max(shortest, shortest_after[at]);
     if (length(at) <= std::max(longest, kHarmless) || times[at + 1] <= from || times[at] >= until)
       continue;

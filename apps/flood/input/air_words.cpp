@@ -37,7 +37,7 @@ bool names_quantity(const std::string& label, const Quantity& quantity) {
 bool names_something_else(const std::string& label, const Quantity& quantity) {
   if (!names().contains(&quantity)) return false;
   static const std::regex no_wind(
-      R"(gust|\b(gst|i?10fg|fg10|currents?|waves?|mwd|swell|stress|[uv]o|[uv][1-9]\d0m?|[12]00[uv]|[1-9]\d0 ?(m|metres?|meters?|hpa))\b)");
+      R"(gust|\b(gst|i?10fg|fg10|currents?|waves?|mwd|swell|stress|[uv]o|[uv][1-9]\d0m?|[12]00[uv]|([5-9]|[1-9]\d)0 ?(m|metres?|meters?|hpa))\b)");
   static const std::regex whither(R"(\btowards?\b|\bto dir|\b(dir(ection)?|blowing|going) to\b)");
   static const std::regex at_ground(
       R"(\b(surface|station) (air )?pres|^(sp|psfc|qfe)\b|\btendency\b)");

@@ -52,6 +52,19 @@ Parts parts_in(const std::vector<std::string>& labels) {
   return parts;
 }
 
+// Where a row's numbers spell a day, whatever their labels.
+std::optional<std::size_t> unlabelled_day(const Row& row) {
+  static const std::regex day(
+      R"((19|20)\d\d([01]\d[0-3]\d,.*|,\d\d?,\d\d?)|\d\d?,\d\d?,(19|20)\d\d)");
+  for (std::size_t at = 0; at < row.cells.size(); ++at) {
+    if (std::regex_match(
+            fmt::format("{:.9},{:.9},{:.9}", row.cell(at), row.cell(at + 1), row.cell(at + 2)),
+            day))
+      return at;
+  }
+  return std::nullopt;
+}
+
 // Whatever is no date then is refused when the dates are read.
 std::string date_in(const Row& row, const Parts& parts) {
   static const std::regex no_decimals(R"([.,]0{1,9}$)");
@@ -82,6 +95,9 @@ void join_parts_of_date(Table& table) {
   const Row& header = whole == table.headers.end() ? table.headers[0] : *whole;
   Parts parts = parts_in(header.cells);
   const std::vector<std::string>& first = table.rows[0].cells;
+  if (const auto day = unlabelled_day(table.rows[0]);
+      day && !parts.are_whole() && parts.take(table.time_column))
+    parts.columns[kDayOfYear] = *day;
   // Short of a whole date, "mm" is rather rain, and "dd" a direction.
   const auto is_of_day = [&](const auto& one) {
     static const std::regex other_meaning("^(m[mn]|d[da]?)(?![a-z])", std::regex::icase);

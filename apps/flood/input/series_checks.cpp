@@ -41,7 +41,9 @@ bool is_spike(const std::vector<double>& values, std::size_t first, std::size_t 
   std::vector<double> beside;
   if (first > 0) beside.push_back(values[first - 1]);
   if (end < values.size()) beside.push_back(values[end]);
-  if (beside.empty() || values.size() < 4) return false;
+  // Three rows are rather a made-up peak, but nobody makes up a low of 999.9.
+  const bool is_odd_low = &quantity == &kPressure && values[first] != 999;
+  if (beside.empty() || values.size() < (is_odd_low ? 3 : 4)) return false;
   const auto [least, most] = std::ranges::minmax(beside);
   const double mark = values[first];
   // A design flood may well peak at 99 or 255 between two small values.

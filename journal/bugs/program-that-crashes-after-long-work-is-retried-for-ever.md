@@ -12,4 +12,4 @@
 
 **Test.** tests/faults/test_slow_and_hung.py: `test_a_program_that_crashes_after_long_work_fails`, and the `SickMachine` tests.
 
-To keep every death until the base has passed it would be wrong. A sick machine's workers die again at the save, so two machines that fall sick between two saves would fail the job. A death further on therefore clears those at earlier places.
+To keep every death until the base has passed it would be wrong. A sick machine's workers die again at the save, so two machines that fall sick between two saves would fail the job. A death, kill or hang further on therefore clears those at earlier places. At first only a death did, and two machines that fell sick after a kill each failed a job that 0.4.0 would have gone on with.

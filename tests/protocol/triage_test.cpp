@@ -117,6 +117,12 @@ TEST_F(SickMachine, BlamesTheJobForNoPlaceThatItHasPassedSince) {
   EXPECT_EQ(die(7), "m3 m5 m5");
 }
 
+TEST_F(SickMachine, TakesAKillFurtherOnAsProofToo) {
+  follow(Symptom::kDeath, 7);
+  EXPECT_EQ(die(90, true), "m3 m4 m5");
+  EXPECT_EQ(die(7), "m3 m4 m5");
+}
+
 TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathAtOnePlaceHoweverLate) {
   EXPECT_EQ(die(7), "m3 m4 m5");
   context_.now += 1h;

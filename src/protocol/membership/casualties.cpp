@@ -17,12 +17,14 @@ Casualty casualty_at(const PodView& view, Symptom symptom, std::uint64_t place) 
   return found != view.casualties.end() ? *found : Casualty{symptom, place};
 }
 
-// A sick machine's workers die wherever they are, and then again at the save. So the same end
+// A sick machine's workers die wherever they are, and then again at the save. So a worker's end
 // further on clears the program at earlier places, or two such machines would fail the job. Nothing
 // clears the furthest place, so the program's own crashes still come to their verdict.
 void remember(Casualty casualty, PodView& view) {
   std::erase_if(view.casualties, [&](const Casualty& old) {
-    if (old.symptom != casualty.symptom) return false;
+    const bool is_an_end = old.symptom == Symptom::kDeath || old.symptom == Symptom::kKill;
+    if (old.symptom != casualty.symptom)
+      return is_an_end && casualty.symptom != Symptom::kBadDisk && old.place < casualty.place;
     return old.symptom == Symptom::kHang ? old.place == casualty.place
                                          : old.place <= casualty.place;
   });

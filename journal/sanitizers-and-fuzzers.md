@@ -93,4 +93,4 @@ Ten fuzzers ran on three shared cores. `fuzz_scenario` found that a grid with on
 | `fuzz_envoy` | 1,370,000 | `fuzz_logs` | 773,000 |
 | `fuzz_flood_text` | 89,000 | `fuzz_scenario` | 34,000 |
 | `fuzz_grpc` | 2,749,000 | `fuzz_trunk` | 1,090,000 |
-| `fuzz_hosts` | 948,000 | | |
+| `fuzz_hosts` | 948,000 | `fuzz_units` | 45,000 |

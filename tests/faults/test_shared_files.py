@@ -310,11 +310,15 @@ def test_a_rename_of_a_version_that_a_replay_has_put_back_fails_by_name(folder):
 
 def test_a_superstep_that_runs_again_brings_back_no_file(folder):
     body = """
-        for step in job.supersteps():
-            if job.rank == 3:
-                write("alert", "leave the town")
-                write("map.part", "a map")
-            break
+        def until_the_river_rises():
+            for step in job.supersteps(9):
+                if job.rank == 3:
+                    write("alert", "leave the town")
+                    write("map.part", "a map")
+                return True
+            return False
+
+        until_the_river_rises()
         for step in job.supersteps(4):
             if (step.number, job.rank) == (1, 3):
                 os.remove("alert")

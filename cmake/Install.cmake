@@ -18,7 +18,7 @@ set_target_properties(
              EXPORT_NAME polder
              LINKER_LANGUAGE CXX
              # Rises whenever a program that was built with the last release could not use it.
-             SOVERSION 3)
+             SOVERSION 4)
 
 install(TARGETS polder_command RUNTIME DESTINATION bin)
 install(TARGETS polder_shared EXPORT polder LIBRARY DESTINATION lib)

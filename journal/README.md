@@ -137,6 +137,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Long runs of the simulator](simulator-runs.md)
 - [Checking the promises from outside](checking-from-outside.md)
 - [Fault campaigns and recorded histories](fault-campaigns.md)
+- [What the fixes since 0.4.0 cost](cost-of-the-fixes-since-0.4.0.md)
 - [Running the old bugs' reproducers again](rerunning-the-reproducers.md)
 - [Runs under sanitizers, and of the fuzzers](sanitizers-and-fuzzers.md)
 - [A quicker CI](quicker-ci.md)

@@ -1,13 +1,5 @@
-# `arg_min` put -0.0 before 0.0
+# `arg_min` puts -0.0 before 0.0
 
-**Found by** a model that read the code.
+**No bug.** A model that read the code suspected one, since the least place wins a tie.
 
-**How it showed.** `arg_min` of 0.0 and -0.0 gave the second place, although the least place wins a tie. So did `arg_max` of -0.0 and 0.0.
-
-**Cause.** Values were ordered by their bits.
-
-**Fix.** Both zeros have one key.
-
-**Cost.** One comparison for each value.
-
-**Test.** `Places.OfTheTwoZerosTie` in `tests/worker/requests_test.cpp`.
+`min` puts -0.0 first too, and `arg_min` must name the place of the value that `min` gives. A change that let the two zeros tie failed `Places.FollowTheOrderOfMinAndMax`, and was taken back.

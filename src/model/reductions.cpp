@@ -32,7 +32,7 @@ std::uint64_t key_of(Kind kind, T value) {
   std::uint64_t ascending = 0;
   if constexpr (std::is_floating_point_v<T>) {
     if (std::isnan(value)) return 0;
-    const auto bits = std::bit_cast<std::uint64_t>(value == 0 ? 0.0 : double{value});
+    const auto bits = std::bit_cast<std::uint64_t>(double{value});
     ascending = bits >= kSign ? ~bits : bits + kSign;
   } else {
     ascending = static_cast<std::uint64_t>(value) + (std::is_signed_v<T> ? kSign : 0);

@@ -88,19 +88,6 @@ TEST(ScansAndPlaces, GoByRankWithinTheGroup) {
   });
 }
 
-TEST(Places, OfTheTwoZerosTie) {
-  run_and_replay("2", [](Job& job) {
-    const auto least = job.state<Index>("least");
-    const auto greatest = job.state<Index>("greatest");
-    for (auto& step : job.once()) {
-      step.arg_min(least, std::vector{0.0, -0.0}, Index{2} * job.rank());
-      step.arg_max(greatest, std::vector{-0.0F, 0.0F}, Index{2} * job.rank());
-    }
-    EXPECT_EQ(job.get(least), 0);
-    EXPECT_EQ(job.get(greatest), 0);
-  });
-}
-
 TEST(Fetches, GiveWhatAClosedArrayHoldsAfterTheBoundary) {
   const auto hub = run_and_replay("2x2", [](Job& job) {
     const auto cells = job.array<Index>("cells", {4}, {.access = Access::kClosed});

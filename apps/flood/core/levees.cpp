@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "core/resumed_water.hpp"
+#include "core/stairs.hpp"
 
 namespace flood {
 namespace {
@@ -114,20 +115,62 @@ void add_parts(const Problem& problem, const Crest& crest, Levees::Piece& piece)
   piece.length += crest.length;
 }
 
+// The parts of a crest that lie beside all of the others, and not on or behind one.
+std::vector<Crest> parts_beside(const Crest& crest, const std::vector<Crest>& others) {
+  std::vector<std::pair<double, double>> covered{{1, 1}};
+  for (const Crest& other : others) {
+    const double first = share_nearest(crest.drawn, other.drawn[0]);
+    const double last = share_nearest(crest.drawn, other.drawn[1]);
+    covered.emplace_back(std::min(first, last), std::max(first, last));
+  }
+  std::ranges::sort(covered);
+  constexpr double kLeastShare = 1e-6;
+  std::vector<Crest> parts;
+  double reached = 0;
+  for (const auto& [from, to] : covered) {
+    if (from - reached > kLeastShare) {
+      parts.push_back({crest.face,
+                       crest.height,
+                       crest.length * static_cast<float>(from - reached),
+                       {point_on(crest.drawn, reached), point_on(crest.drawn, from)}});
+    }
+    reached = std::max(reached, to);
+  }
+  return parts;
+}
+
+// The highest piece of a face gains what the others have beside it, at no less than its own height,
+// so that a low levee makes no hole in one that it joins.
 std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
-  std::vector<Levees::Piece> pieces;
+  struct Drawn : CellFace {
+    std::size_t levee = 0;
+    std::vector<Crest> crests;
+    float height() const { return std::ranges::min(crests, {}, &Crest::height).height; }
+  };
+  std::vector<Drawn> all;
   for (std::size_t number = 0; number < problem.levees.size(); ++number) {
     for (const Crest& crest : problem.levees[number].crests) {
-      if (!crest.is_beside_last) pieces.push_back({crest.face, number});
-      add_parts(problem, crest, pieces.back());
+      if (!crest.is_beside_last) all.push_back({crest.face, number, {}});
+      all.back().crests.push_back(crest);
     }
   }
   const auto place = [](const CellFace& at) { return std::tuple(at.row, at.column, at.is_south); };
-  std::ranges::stable_sort(pieces, {}, [&](const Levees::Piece& one) {
-    const float height = std::ranges::min_element(one.parts, {}, &Levees::Part::height)->height;
-    return std::pair(place(one), problem.levees[one.levee].gate ? -kWall : -height);
+  std::ranges::stable_sort(all, {}, [&](const Drawn& one) {
+    return std::pair(place(one), problem.levees[one.levee].gate ? -kWall : -one.height());
   });
-  pieces.erase(std::ranges::unique(pieces, {}, place).begin(), pieces.end());
+  std::vector<Levees::Piece> pieces;
+  for (auto next = all.begin(); next != all.end();) {
+    Drawn& kept = *next++;
+    for (; next != all.end() && place(*next) == place(kept); ++next) {
+      if (problem.levees[kept.levee].gate || problem.levees[next->levee].gate) continue;
+      for (Crest crest : next->crests) {
+        crest.height = std::max(crest.height, kept.height());
+        std::ranges::copy(parts_beside(crest, kept.crests), std::back_inserter(kept.crests));
+      }
+    }
+    pieces.push_back({kept.crests[0].face, kept.levee});
+    for (const Crest& crest : kept.crests) add_parts(problem, crest, pieces.back());
+  }
   return pieces;
 }
 

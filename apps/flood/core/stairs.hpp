@@ -6,6 +6,24 @@
 
 namespace flood {
 
+inline GridPoint point_on(const Segment& line, double share) {
+  return {std::lerp(line[0].row, line[1].row, share),
+          std::lerp(line[0].column, line[1].column, share)};
+}
+
+// The share of the way along a line at which it comes nearest to a point.
+inline double share_nearest(const Segment& line, const GridPoint& point) {
+  const double down = line[1].row - line[0].row;
+  const double across = line[1].column - line[0].column;
+  const double along = (point.row - line[0].row) * down + (point.column - line[0].column) * across;
+  return along <= 0 ? 0 : std::min(along / (down * down + across * across), 1.0);
+}
+
+inline double dot(const Segment& one, const Segment& other) {
+  return (one[1].row - one[0].row) * (other[1].row - other[0].row) +
+         (one[1].column - one[0].column) * (other[1].column - other[0].column);
+}
+
 // Calls `visit(face, share of the way)` for the faces that part the centres on a line's left from
 // those on its right. They join the corners nearest to its ends, so the stairs of lines that meet
 // leave no gap. Flow to the left is positive.

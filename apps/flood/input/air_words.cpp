@@ -34,6 +34,15 @@ bool names_quantity(const std::string& label, const Quantity& quantity) {
   return std::regex_search(words, names().at(&quantity));
 }
 
+bool names_only_quantity(const std::string& label, const Quantity& quantity) {
+  if (!names_quantity(label, quantity)) return false;
+  static const std::regex plain(
+      R"(\b(wind|air|atmospheric|barometric|mean|average|avg|sea|level|at|of|from|component|velocity|10m?|m|s|ms|mps|km|h|kmh|kph|mph|kts?|kn|knots|[hk] ?pa|pa|mb|mbar|deg|degrees)\b| )");
+  const std::string words = spaced(label.substr(0, label.find_first_of("([")));
+  return std::regex_replace(std::regex_replace(words, names().at(&quantity), ""), plain, "")
+      .empty();
+}
+
 bool names_something_else(const std::string& label, const Quantity& quantity) {
   if (!names().contains(&quantity)) return false;
   static const std::regex no_wind(
@@ -47,6 +56,18 @@ bool names_something_else(const std::string& label, const Quantity& quantity) {
   if (&quantity == &kWindDirection && (words == "wind" || std::regex_search(words, whither)))
     return true;
   if (&quantity == &kWindSpeed && std::regex_search(words, symbol)) return false;
+  static const std::regex east(R"(\b(east|x)\b)");
+  static const std::regex north(R"(\b(north|y)\b)");
+  static const std::regex any_part(R"(\b([uv](10m?)?|(wind)?speed|w?spd|ws)\b)");
+  if ((&quantity == &kEastWind || &quantity == &kNorthWind) &&
+      std::regex_search(words, &quantity == &kEastWind ? east : north)) {
+    // The axis outranks the words that may stand for either component.
+    const std::string rest = std::regex_replace(words, any_part, "");
+    if (std::ranges::none_of(names(), [&](const auto& other) {
+          return other.first != &quantity && names_quantity(rest, *other.first);
+        }))
+      return false;
+  }
   return !names_quantity(label, quantity) && std::ranges::any_of(names(), [&](const auto& other) {
     return names_quantity(label, *other.first);
   });

@@ -9,4 +9,7 @@ namespace flood {
 bool names_quantity(const std::string& label, const Quantity& quantity);
 bool names_something_else(const std::string& label, const Quantity& quantity);
 
+// Whether it names the quantity, and has no word that could make it another, as "storm speed" has.
+bool names_only_quantity(const std::string& label, const Quantity& quantity);
+
 }  // namespace flood

@@ -78,7 +78,7 @@ class SeriesReader {
     std::vector<std::size_t> named;
     for (std::size_t column = 0, width = table_.width(); column < width; ++column) {
       const std::string label = table_.label(column);
-      if (names_quantity(label, quantity_) && !names_something_else(label, quantity_))
+      if (names_only_quantity(label, quantity_) && !names_something_else(label, quantity_))
         named.push_back(column);
     }
     return named.size() == 1 ? std::optional(named[0]) : std::nullopt;

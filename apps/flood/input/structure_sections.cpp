@@ -1,6 +1,7 @@
 #include "input/structure_sections.hpp"
 
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "core/breaches.hpp"
@@ -31,19 +32,6 @@ float positive_up_to(const Section& section, std::string_view key, double most,
 
 bool is_within(const CellFace& face, const Window& grid) {
   return (face.both_cells() & grid) == face.both_cells();
-}
-
-GridPoint point_on(const Segment& line, double share) {
-  return {std::lerp(line[0].row, line[1].row, share),
-          std::lerp(line[0].column, line[1].column, share)};
-}
-
-// The share of the way along a line at which it comes nearest to a point.
-double share_nearest(const Segment& line, const GridPoint& point) {
-  const double down = line[1].row - line[0].row;
-  const double across = line[1].column - line[0].column;
-  const double along = (point.row - line[0].row) * down + (point.column - line[0].column) * across;
-  return along <= 0 ? 0 : std::min(along / (down * down + across * across), 1.0);
 }
 
 // The shares of the way between which a line comes near the grid. They are equal if it does not.
@@ -104,11 +92,45 @@ std::vector<Crest> crests_along(const Segment& line, double first_height, double
   return crests;
 }
 
-void add_crests(const CrestLine& line, const Terrain& terrain, Levee& levee) {
+// A line that wavers about the cells' centres takes one face again and again as it goes on, which
+// makes one piece. After an even number of times both cells are on the same side of the line, so
+// the length goes to the face before or after, which does part the sides.
+std::vector<Crest> without_wavering(const std::vector<Crest>& crests) {
+  std::vector<std::vector<Crest>> runs;
+  const auto place = [](const CellFace& at) { return std::tuple(at.row, at.column, at.is_south); };
+  for (const Crest& crest : crests) {
+    if (runs.empty() || place(runs.back()[0].face) != place(crest.face)) runs.emplace_back();
+    runs.back().push_back(crest);
+  }
+  std::vector<std::vector<Crest>> gained(runs.size());
+  for (std::size_t at = 0; at < runs.size(); ++at) {
+    std::vector<Crest>& run = runs[at];
+    const auto times = std::ranges::count(run, false, &Crest::is_beside_last);
+    const auto turns_back = [&](const Crest& one) { return dot(one.drawn, run[0].drawn) < 0; };
+    if (times < 2 || std::ranges::any_of(run, turns_back)) continue;
+    const bool stays = times % 2 == 1 || runs.size() == 1;
+    const std::size_t neighbour = at > 0 ? at - 1 : 1;
+    std::vector<Crest>& host = gained[stays ? at : neighbour];
+    host.insert(host.end(), run.begin() + 1, run.end());
+    run.resize(1);
+  }
+  std::vector<Crest> all;
+  for (std::size_t at = 0; at < runs.size(); ++at) {
+    all.insert(all.end(), runs[at].begin(), runs[at].end());
+    for (const Crest& one : gained[at])
+      all.push_back({runs[at][0].face, one.height, one.length, one.drawn, true});
+  }
+  return all;
+}
+
+// Those of a line that has no face are added to `loose`.
+void add_crests(const CrestLine& line, const Terrain& terrain, Levee& levee,
+                std::vector<Crest>& loose) {
   const auto point = [&, &map = terrain.placement()](std::size_t at) {
     return GridPoint{map.row(line.points.y[at]), map.column(line.points.x[at])};
   };
   std::vector<Crest> waiting;  // for the line's first face
+  std::vector<Crest> placed;
   std::optional<CellFace> face;
   for (std::size_t end = 1; end < line.crests.size(); ++end) {
     levee.drawn.push_back({point(end - 1), point(end)});
@@ -119,10 +141,43 @@ void add_crests(const CrestLine& line, const Terrain& terrain, Levee& levee) {
       if (!face) continue;
       for (Crest one : std::exchange(waiting, {})) {
         one.face = *face;
-        if (is_within(*face, terrain.grid())) levee.crests.push_back(one);
+        if (is_within(*face, terrain.grid())) placed.push_back(one);
       }
     }
   }
+  std::ranges::copy(without_wavering(placed), std::back_inserter(levee.crests));
+  loose.insert(loose.end(), waiting.begin(), waiting.end());
+}
+
+// A line with no face lies round one corner, and shares the nearest of the faces that end there.
+std::vector<Crest> with_loose(const std::vector<Crest>& crests, const std::vector<Crest>& loose) {
+  if (loose.empty()) return crests;
+  std::map<std::pair<Index, Index>, std::vector<std::size_t>> at_corner;
+  for (std::size_t at = 0; at < crests.size(); ++at) {
+    const CellFace& face = crests[at].face;
+    at_corner[{face.next_row(), face.next_column()}].push_back(at);
+    at_corner[{face.row + 1, face.column + 1}].push_back(at);
+  }
+  std::vector<std::vector<Crest>> beside(crests.size());
+  for (Crest crest : loose) {
+    const GridPoint middle = point_on(crest.drawn, 0.5);
+    const auto found = at_corner.find({static_cast<Index>(std::floor(middle.row + 0.5)),
+                                       static_cast<Index>(std::floor(middle.column + 0.5))});
+    if (found == at_corner.end()) continue;
+    const std::size_t host = std::ranges::min(found->second, {}, [&](std::size_t at) {
+      const Segment way{middle,
+                        point_on(crests[at].drawn, share_nearest(crests[at].drawn, middle))};
+      return dot(way, way);
+    });
+    crest.face = crests[host].face;
+    beside[host].push_back(crest);
+  }
+  std::vector<Crest> all;
+  for (std::size_t at = 0; at < crests.size(); ++at) {
+    all.push_back(crests[at]);
+    all.insert(all.end(), beside[at].begin(), beside[at].end());
+  }
+  return all;
 }
 
 // A box that lies beside the crests on its cells' faces is moved onto the nearest.
@@ -185,6 +240,7 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
   }
   const Placement& map = terrain.placement();
   const std::string place = section.place(section.has("file") ? "file" : "points");
+  std::vector<Crest> loose;
   for (const CrestLine& line : crest_lines(section, terrain, fingerprint, requirements)) {
     for (std::size_t point = 0; point < line.crests.size(); ++point) {
       const double x = line.points.x[point];
@@ -192,8 +248,9 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
       if (!(std::abs(map.column(x)) + std::abs(map.row(y)) < kFarthestPoint))
         refuse(place, "x = {}, y = {} is far from {}", x, y, span_of(terrain));
     }
-    add_crests(line, terrain, levee);
+    add_crests(line, terrain, levee, loose);
   }
+  levee.crests = with_loose(levee.crests, loose);
   if (levee.crests.empty()) {
     refuse(place, "this runs between no two cells of {} Its lines must be at least a cell long.",
            span_of(terrain));

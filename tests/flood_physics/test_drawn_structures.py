@@ -205,3 +205,21 @@ def test_a_river_leaves_the_sea_at_an_open_edge_at_its_level(lab, reaches_the_se
     check(
         [small("highest", out.peak[5, 1] - 4, 0.05), small("last", abs(out.depth[5, 1] - 4), 0.02)]
     )
+
+
+def test_a_flood_before_the_run_does_not_change_an_open_edge(lab):
+    grid = Grid(40, 4, 100)
+
+    def depth(river):
+        return lab.run(
+            grid,
+            terrain=0 * grid.x - 5,
+            manning=0.02,
+            initial_level=0,
+            duration=2000,
+            inflow=[{"box": grid.edge("east"), "discharge": river}],
+            level=[{"edge": "west", "level": Series([0, 300, 2000], [0, 0.5, 0]), "open": True}],
+        ).depth
+
+    plain = depth(Series([0, 2000], [20, 20]))
+    assert np.array_equal(depth(Series([-4000, -2000, 0, 2000], [20, 3000, 20, 20])), plain)

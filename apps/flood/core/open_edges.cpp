@@ -57,7 +57,15 @@ RiverHead::RiverHead(const Problem& problem, std::span<const LevelEdge> edges)
       beds_.emplace_back(edge.places[cell], beds[cell]);
   }
   for (const Inflow& inflow : problem.inflows) {
-    std::vector<double>& values = greatest_.emplace_back(inflow.discharge).values;
+    std::vector<double>& times = greatest_.emplace_back(inflow.discharge).times;
+    std::vector<double>& values = greatest_.back().values;
+    // Rows before time 0 have brought no water.
+    if (const auto past = std::ranges::upper_bound(times, 0.0) - times.begin(); past > 0) {
+      times.erase(times.begin(), times.begin() + past - 1);
+      values.erase(values.begin(), values.begin() + past - 1);
+      times[0] = 0;
+      values[0] = inflow.discharge.at(0);
+    }
     for (std::size_t row = 1; row < values.size(); ++row)
       values[row] = std::max(values[row], values[row - 1]);
   }

@@ -44,6 +44,9 @@ Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& optio
       on_ring_(std::move(on_ring)),
       out_of_memory_kills_(out_of_memory_kills()) {
   if (options.settings.accept_incomplete_save) environment_[kAcceptOldSaveVariable] = "1";
+  // Saved objects, such as Python's paths, may cache the hash of a text.
+  if (const char* seed = std::getenv("PYTHONHASHSEED"); seed == nullptr || *seed == '\0')
+    environment_.try_emplace("PYTHONHASHSEED", "0");
   if (const char* folder = std::getenv(kEvidenceVariable)) {
     const char* gap = std::getenv(kRollbackGapVariable);
     evidence_recorder_.emplace(std::filesystem::path(folder) / options.member.name,

@@ -2,9 +2,22 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <stdio_ext.h>
 
 #include <array>
+#include <chrono>
 #include <cstdio>
+#include <future>
+#include <map>
+#include <thread>
+
+// glibc exports its list of streams, but has no header for it.
+extern "C" {
+void lock_streams() __asm__("_IO_list_lock");
+void unlock_streams() __asm__("_IO_list_unlock");
+std::FILE* first_stream() __asm__("_IO_iter_begin");
+std::FILE* next_stream(std::FILE*) __asm__("_IO_iter_next");
+}
 
 namespace polder::worker {
 namespace {
@@ -24,6 +37,52 @@ struct Inquiry {
   std::size_t file_bytes = 0;
   std::array<const void*, 96> rest{};
 };
+
+constexpr int kNoUnit = -1;
+
+// A stream may be in use for as long as the job runs.
+constexpr std::chrono::seconds kLongestWaitForStream{1};
+
+// `fflush(nullptr)` would wait for every stream, even for one that a thread is reading.
+void flush_c_streams() {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestWaitForStream;
+  for (;;) {
+    bool is_output_left = false;
+    lock_streams();
+    for (std::FILE* stream = first_stream(); stream != nullptr; stream = next_stream(stream)) {
+      if (::ftrylockfile(stream) == 0) {
+        if (::__fpending(stream) > 0) std::fflush(stream);
+        ::funlockfile(stream);
+      } else if (::__fpending(stream) > 0) {
+        is_output_left = true;
+      }
+    }
+    unlock_streams();
+    if (!is_output_left || std::chrono::steady_clock::now() > deadline) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+// An inquiry waits for the unit's lock, which the caller holds if it runs in the list of a `write`.
+// So another thread asks, and a unit that stays in use counts as none.
+int idle_unit_of(int descriptor, void (*inquire)(Inquiry*)) {
+  static auto& answers = *new std::map<int, std::future<int>>;  // a job may finish during exit
+  std::future<int>& answer = answers[descriptor];
+  if (answer.valid() && answer.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return kNoUnit;
+  std::packaged_task<int()> ask([inquire, file = path_of(descriptor)] {
+    int status = 0;
+    int unit = kNoUnit;
+    Inquiry inquiry{
+        .status = &status, .number = &unit, .file = file.data(), .file_bytes = file.size()};
+    inquire(&inquiry);
+    return status == 0 ? unit : kNoUnit;
+  });
+  answer = ask.get_future();
+  std::thread(std::move(ask)).detach();
+  if (answer.wait_for(kLongestWaitForStream) != std::future_status::ready) return kNoUnit;
+  return answer.get();
+}
 
 }  // namespace
 
@@ -52,7 +111,7 @@ void replace(int descriptor, const Descriptor& other) {
 }
 
 void flush_streams() {
-  std::fflush(nullptr);
+  flush_c_streams();
   const auto flush =
       reinterpret_cast<void (*)(const int*)>(::dlsym(RTLD_DEFAULT, "_gfortran_flush_i4"));
   const auto inquire = reinterpret_cast<void (*)(Inquiry*)>(
@@ -60,13 +119,9 @@ void flush_streams() {
   if (flush == nullptr || inquire == nullptr) return;
   // A flush of all units would leave out those of `newunit=`.
   for (const int descriptor : writable_descriptors()) {
-    const std::string file = path_of(descriptor);
-    int status = 0;
-    int unit = -1;
-    Inquiry inquiry{
-        .status = &status, .number = &unit, .file = file.data(), .file_bytes = file.size()};
-    inquire(&inquiry);
-    if (status == 0 && unit != -1) flush(&unit);
+    std::error_code ignored;
+    if (!fs::is_regular_file(path_of(descriptor), ignored)) continue;
+    if (const int unit = idle_unit_of(descriptor, inquire); unit != kNoUnit) flush(&unit);
   }
 }
 

@@ -264,6 +264,7 @@ class Stencil : public core::Stencil,
     if (!worker_.view_keepsake(step)) return;
     if (owner() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
     if (const auto snapshot = snapshot_.lock()) snapshot->copy_all();
+    snapshot_.reset();  // it points into cells that `load` may free
     for (const auto& [field, array] : arrays_) worker_.will_move(array);
     load(bytes_in(spare_->bytes));
   }

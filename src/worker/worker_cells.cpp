@@ -210,6 +210,7 @@ void Worker::pass_empty_advance() {
 }
 
 void Worker::declare_constant() {
+  if (fields().has_constants()) return;  // no round has withheld anything since the first
   fields().note_constant();
   if (!loops_.reentering()) running([&] { supersteps_.publish_withheld(); });
 }

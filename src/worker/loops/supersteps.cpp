@@ -252,7 +252,13 @@ void Supersteps::pass_empty_advance() {
 }
 
 void Supersteps::publish_withheld() {
-  if (!boundaries_.has_withheld_arrays()) return;
+  // Only what all workers know alike may decide: a pod that arrived early has withheld nothing.
+  const auto may_be_withheld = [&](const SharedArray& array) {
+    return array.is_on_demand_at(kJobLevel) && boundaries_.may_read(array);
+  };
+  if (boundaries_.position()[kJobLevel].passed == Round{} ||
+      std::ranges::none_of(catalog_.arrays(), may_be_withheld))
+    return;
   footprint_.end_before_boundary();
   claim_ = "declaring a stencil's constant";
   boundaries_.publish_again(sign_claim());

@@ -20,10 +20,6 @@ std::optional<std::vector<std::byte>> next_observed(Worker& worker);
 // The last value that this worker has yet to be handed back.
 std::optional<std::vector<std::byte>> last_observed(Worker& worker);
 
-// Whether a job save waits that is not a periodic one, as for a stop. A replay may get another
-// answer.
-bool is_job_save_ordered(Worker& worker);
-
 // Equal in runs that go the same way. Each run that observes afresh from its save on has a new one.
 std::uint64_t timeline(Worker& worker);
 

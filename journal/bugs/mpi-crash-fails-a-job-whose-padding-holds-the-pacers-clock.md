@@ -6,6 +6,6 @@
 
 **Cause.** The pacer freed its readings into the program's heap.
 
-**Fix.** It wipes them first.
+**Fix.** The pacer is deleted. An earlier fix had it wipe its readings.
 
-**Test.** `test_the_pacer_leaves_no_clock_in_freed_memory` in `tests/mpi/test_mpi_ordeals.py`.
+**Test.** `test_no_clock_lingers_in_freed_memory` in `tests/mpi/test_mpi_ordeals.py`.

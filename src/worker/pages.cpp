@@ -22,10 +22,6 @@ std::optional<std::vector<std::byte>> last_observed(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).observer_.last();
 }
 
-bool is_job_save_ordered(Worker& worker) {
-  return dynamic_cast<worker::Worker&>(worker).agent_.is_job_save_ordered();
-}
-
 std::uint64_t timeline(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).agent_.circumstances().timeline;
 }

@@ -261,6 +261,19 @@ def test_what_a_command_wrote_is_synced(ordeal):
     assert not (ordeal.folder / "unsynced").exists()
 
 
+def test_a_fresh_opening_sees_a_commands_edit_of_an_argument(ordeal):
+    ordeal.case, ordeal.script = "reopens_after_a_command", 'exec "$@" input'
+    assert ordeal.answer() == "....second"
+
+
+def test_a_removed_file_outlives_its_closing_if_a_save_has_it_open(ordeal):
+    ordeal.case = "closes_a_removed_file"
+    ordeal.stop_at("start")
+    ordeal.replay()
+    assert [pin.stat().st_size for pin in ordeal.folder.rglob("*.open-in-0")] == [17 << 20]
+    assert ordeal.finish().status == 0
+
+
 def product_of(ordeal):
     path = ordeal.home / "product"
     return path.read_text() if path.exists() else ""

@@ -37,7 +37,11 @@ bool is_at(const FileNode& node, const std::string& path, bool follows_links) {
 }
 
 FileNode& FileNodes::use(std::uint64_t number, const std::string& path) {
-  FileNode& node = nodes_.try_emplace(number, FileNode{number, path}).first->second;
+  const auto [place, is_new] = nodes_.try_emplace(number, FileNode{number, path});
+  FileNode& node = place->second;
+  if (is_new) node.is_unsaved = true;
+  // Each opening asks the agent whether its copy still serves.
+  if (node.sources.copy) node.sources.is_of_job.reset();
   ++node.users;
   return node;
 }
@@ -53,8 +57,9 @@ void FileNodes::release(FileNode& node) {
 
 void FileNodes::end_if_unused(FileNode& node) {
   if (node.users > 0 || node.held) return;
-  // Fortran removes a file before it closes it. No note speaks of that pin.
-  if (node.has_lost_name && node.real && books_.are_kept() && !is_open_elsewhere(node.real)) {
+  // Fortran removes a file before it closes it. No note speaks of that pin, but a save may.
+  if (node.is_unsaved && node.has_lost_name && node.real && books_.are_kept() &&
+      !is_open_elsewhere(node.real)) {
     if (const auto book = books_.find(real_path(node.path, false)).book)
       ::syscall(SYS_unlink, pin_of(*book, node.identity).c_str());
   }

@@ -371,6 +371,7 @@ void FileSystem::restore() {
 // In a replay the disk may be further than the program.
 void FileSystem::prepare_save(bool is_replaying) {
   undo_.note_save();
+  for (FileNode& file : std::views::values(nodes_.all())) file.is_unsaved = false;
   if (is_replaying) return;
   for (FileNode& file : std::views::values(nodes_.all())) nodes_.bring(file);
   nodes_.prepare_save();

@@ -58,6 +58,7 @@ struct FileNode {
   // The rest is this process's own.
   std::optional<FileStatus> held;  // that it will have, if changes of it are held
   bool is_due = false;             // a held change creates it
+  bool is_unsaved = false;         // it was opened after the last save
   Descriptor real;
   bool is_here = false;  // this disk has been given what the rank had written
 

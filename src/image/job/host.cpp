@@ -186,7 +186,6 @@ std::optional<long> Host::exchange(gate::Exchange& exchange) {
   activity_ = kRuns | kIsBusy;
   if (!exchange.is_sent) {
     if (disk_.holds_changes()) return std::nullopt;  // nobody may hear of them before their receipt
-    if (is_job_save_awaited()) activity_ |= kNeedsJob;
     log_.close(rounds_.step());
     for (const gate::Parcel& parcel : std::span(exchange.parcels, exchange.parcel_count))
       rounds_.send(parcel.rank, {parcel.bytes, parcel.size});
@@ -258,24 +257,6 @@ void Host::report_crash(int signal, Address instruction) {
   streams_.spill();
   fmt::print(stderr, "{} at {}{}\n", ::strsignal(signal), code_.describe(instruction),
              signal == SIGILL ? ". The code may be for another processor than this machine's" : "");
-}
-
-// A stop must not wait for the end of the pods' loops. Each look is observed, so they are spaced.
-bool Host::is_job_save_awaited() {
-  static constexpr std::chrono::seconds kGap{1};
-  static constexpr long kMostExchanges = 64;
-  ++exchanges_since_look_;
-  if (rounds_.of_pod() == 0) exchanges_to_next_look_ = 0;
-  if (rounds_.of_pod() == 0 || exchanges_to_next_look_-- > 0) return false;
-  const auto now = std::chrono::steady_clock::now();
-  const auto took = now - std::exchange(last_look_, now) + std::chrono::nanoseconds(1);
-  const long count = std::exchange(exchanges_since_look_, 0);
-  exchanges_to_next_look_ = log_.get(ObservedLog::Topic::kOrders, [&] {
-    return core::is_job_save_ordered(worker_)
-               ? -1
-               : std::min({count * kGap / took, 2 * count, kMostExchanges});
-  });
-  return exchanges_to_next_look_ < 0;
 }
 
 // Another thread might be in the middle of a send.

@@ -29,7 +29,7 @@ class Host {
     fields_of_0_4(archive, [&] { archive(files_); });
     books_.fields_since_0_4(archive);
     disk_.fields_since_0_4(archive);
-    archive(mapped_, outbox_, exchanges_to_next_look_);
+    archive(mapped_, outbox_);
   }
 
   std::string save();
@@ -44,7 +44,6 @@ class Host {
   [[noreturn]] void fail(const std::string& message);
   void report_crash(int signal, Address instruction);
 
-  bool is_job_save_awaited();
   void send_outbox();
   void let_threads_go_on();
   void await_threads();
@@ -70,9 +69,6 @@ class Host {
 
   Address board_ = 0;
   Address outbox_ = 0;
-  int exchanges_to_next_look_ = 0;  // at the orders to save
-  long exchanges_since_look_ = 0;
-  std::chrono::steady_clock::time_point last_look_;
   Activity activity_ = 0;           // in this superstep
   ImageBuffer arrived_;             // messages
   std::optional<Receipt> receipt_;  // of the last superstep's changes

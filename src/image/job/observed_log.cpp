@@ -33,11 +33,10 @@ bool ObservedLog::is_replaying() try {
 }
 
 // How often the host must look at a file depends on the order in which threads come to it.
-// A batch and the orders are looked at only once they all have.
+// A batch is checked only once they all have.
 bool ObservedLog::counts(const Question& question) const {
-  return !has_threads_ ||
-         (question.topic != Topic::kFileStatus && question.topic != Topic::kFileFacts &&
-          question.topic != Topic::kBatch && question.topic != Topic::kOrders);
+  return !has_threads_ || (question.topic != Topic::kFileStatus &&
+                           question.topic != Topic::kFileFacts && question.topic != Topic::kBatch);
 }
 
 const std::string& ObservedLog::next(const Question& question) {

@@ -92,13 +92,6 @@ void AgentConnection::receive_orders() {
   while (worker_side_ && orders_received_ < worker_side_->orders()) receive_one();
 }
 
-bool AgentConnection::is_job_save_ordered() {
-  receive_orders();
-  return std::ranges::any_of(save_orders_, [](const to_worker::SaveAt& order) {
-    return order.point.level == kJobLevel && !order.is_periodic;
-  });
-}
-
 bool AgentConnection::take_save_order(const SavePoint& point) {
   receive_orders();
   const bool ordered =

@@ -49,7 +49,6 @@ class AgentConnection {
 
   // Call it once for each superstep that ends.
   bool take_save_order(const SavePoint& point);
-  bool is_job_save_ordered();               // other than a periodic one
   void note_saved(const SavePoint& point);  // before the agent is told
   void stand_still_if_told(const Position& saved);
   bool expects_save() const;

@@ -136,11 +136,27 @@ void slow_pods() {
   }
 }
 
+// Prints the steps at which messages of another pod arrive.
+void hint_between_pods() {
+  for (int step = 0; step < 400; ++step) {
+    usleep(5000);
+    send(0, rank, 0), receive(rank, 0);
+    if (rank == 1) send(0, 0, 1);
+    if (rank != 0) continue;
+    int count = 0;
+    for (int has_come = 1; has_come != 0; count += has_come) {
+      MPI_Iprobe(1, 1, MPI_COMM_WORLD, &has_come, MPI_STATUS_IGNORE);
+      if (has_come != 0) receive(1, 1);
+    }
+    if (count > 0) std::printf("%d\n", step);
+  }
+}
+
 }  // namespace
 
 int main(int count, char** words) {
-  return run_case(
-      count, words,
-      {CASE(wildcards), CASE(cancels), CASE(sends_and_sleeps), CASE(polls_beside_a_send),
-       CASE(counts_and_statuses), CASE(absolute_addresses), CASE(rare_types), CASE(slow_pods)});
+  return run_case(count, words,
+                  {CASE(wildcards), CASE(cancels), CASE(sends_and_sleeps),
+                   CASE(polls_beside_a_send), CASE(counts_and_statuses), CASE(absolute_addresses),
+                   CASE(rare_types), CASE(slow_pods), CASE(hint_between_pods)});
 }

@@ -50,6 +50,21 @@ void edits_by_command() {
   if (rank == 0) say(get("settings"));
 }
 
+void reopens_after_a_command() {
+  if (rank != 0) return;
+  const std::string first = get(open("input", O_RDONLY));
+  must(std::system("printf second > input") == 0);
+  say(first + get("input"));
+}
+
+void closes_a_removed_file() {
+  const int file = rank == 0 ? open("scratch", O_RDWR | O_CREAT, 0644) : -1;
+  if (rank == 0) put(file, std::string(17 << 20, 'a')), unlink("scratch");
+  gate("start");
+  if (rank == 0) close(file);
+  gate("fault");
+}
+
 void hands_over() {
   if (rank == 0) put("state", "first");
   gate("start");
@@ -250,6 +265,8 @@ int main(int count, char** words) {
                    CASE(fills_template),
                    CASE(removes_input),
                    CASE(edits_by_command),
+                   CASE(reopens_after_a_command),
+                   CASE(closes_a_removed_file),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

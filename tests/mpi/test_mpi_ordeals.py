@@ -102,6 +102,7 @@ def ordeal(start_job, tmp_path, ordeals):
         ("records_of_all", "lost_table", "ABC."),
         ("records_of_all", "other_disk", "ABC."),
         ("edits_by_command", "other_disk", "5"),
+        ("keeps_what_a_command_replaced", "stop", "oldnew"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
         ("replaces_restart", "replay", "new"),
@@ -272,6 +273,13 @@ def test_a_removed_file_outlives_its_closing_if_a_save_has_it_open(ordeal):
     ordeal.replay()
     assert [pin.stat().st_size for pin in ordeal.folder.rglob("*.open-in-0")] == [17 << 20]
     assert ordeal.finish().status == 0
+
+
+@pytest.mark.xfail(strict=True, reason="only a save keeps a file whose name a command took")
+def test_a_replay_keeps_what_a_command_replaced(ordeal):
+    ordeal.case = "keeps_what_a_command_replaced"
+    ordeal.replay()
+    assert ordeal.answer() == "oldnew"
 
 
 def product_of(ordeal):

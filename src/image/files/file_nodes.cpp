@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <filesystem>
 #include <ranges>
+#include <utility>
 
 #include "polder/error.hpp"
 
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMostNodesWithDescriptors = 256;
 // Other ranks pin a file for themselves at their next save, and a resume may go back by two.
 constexpr int kJobSavesForIdlePin = 3;
+constexpr off_t kMostBytesToCopy = off_t{64} << 20;  // by each rank, within a save
 
 std::uint64_t number_on_disk(const std::string& path, bool follows_links = true) {
   const auto status = stat_unseen(path, follows_links);
@@ -266,9 +269,30 @@ void FileNodes::pin_if_open(const std::string& path) {
     pin(file, path);
 }
 
+// A command has taken the file's last name, so the rank goes on with a copy as its pin. A link made
+// before the command would show: gzip, for one, refuses a file that has two.
+void FileNodes::pin_copy(FileNode& node) {
+  const auto status = stat_unseen(path_of(node.real));
+  if (!status || !S_ISREG(status->st_mode) || status->st_size > kMostBytesToCopy) return;
+  if (is_open_elsewhere(node.real) && !can_lease(node.real, F_RDLCK)) return;
+  const auto book = books_.are_kept() ? books_.find(real_path(node.path, false)).book : nullptr;
+  if (!book) return;
+  const std::string bytes =
+      read_at(open_despite_mode(path_of(node.real), O_RDONLY), 0, status->st_size);
+  const Descriptor copy = open_unseen(book->file(""), O_TMPFILE | O_RDWR);
+  const std::array times{status->st_atim, status->st_mtim};
+  if (!copy || write_at(copy, 0, bytes) < 0 ||
+      std::cmp_not_equal(status_of(copy).size, status->st_size) ||
+      ::fchmod(copy.get(), status->st_mode & ACCESSPERMS) < 0 ||
+      ::futimens(copy.get(), times.data()) < 0 || ::fsync(copy.get()) < 0)
+    return;
+  if (const std::string name = pin(copy, node.path); !name.empty()) attach(node, name);
+}
+
 void FileNodes::prepare_save() {
   for (FileNode& node : std::views::values(nodes_)) {
     if (!node.real) continue;
+    if (node.users > 0 && !node.is_leaving && links_of(node.real) == 0) pin_copy(node);
     if (!is_at(node, node.last_name())) node.name_at_save = from_start(present_name(node));
     if (is_at(node, node.last_name())) node.seen = books_.author().now();
   }

@@ -51,6 +51,7 @@ class FileNodes {
   std::string search(const FileNode& node, bool in_notes_too);
   std::string pin_of(const Notebook& book, std::uint64_t identity) const;
   std::string pin(const Descriptor& file, const std::string& last_name);
+  void pin_copy(FileNode& node);
   void remove_old_pins();
 
   AddressSpace& memory_;

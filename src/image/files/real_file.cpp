@@ -140,11 +140,15 @@ std::uint64_t links_of(const Descriptor& file) {
   return status ? status->st_nlink : 0;
 }
 
+bool can_lease(const Descriptor& file, int kind) {
+  ::fcntl(file.get(), F_SETSIG, SIGURG);  // which is ignored, should somebody open it just now
+  if (::fcntl(file.get(), F_SETLEASE, kind) < 0) return false;
+  return ::fcntl(file.get(), F_SETLEASE, F_UNLCK), true;
+}
+
 // Linux grants a lease only to a file's sole user. File servers refuse one for other reasons too.
 bool is_open_elsewhere(const Descriptor& file) {
-  ::fcntl(file.get(), F_SETSIG, SIGURG);  // which is ignored, should somebody open it just now
-  if (::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0)
-    return ::fcntl(file.get(), F_SETLEASE, F_UNLCK), false;
+  if (can_lease(file, F_WRLCK)) return false;
   struct statfs system {};
   return errno == EAGAIN && ::fstatfs(file.get(), &system) == 0 &&
          system.f_type != NFS_SUPER_MAGIC && system.f_type != CIFS_SUPER_MAGIC &&

@@ -57,6 +57,7 @@ inline bool is_lasting(std::uint64_t identity) { return identity % 2 == 1; }
 std::string path_of(const Descriptor& file);       // which leads to it, whatever its names
 std::string last_name_of(const Descriptor& file);  // through renamings. It may be another's by now
 std::uint64_t links_of(const Descriptor& file);
+bool can_lease(const Descriptor& file, int kind);  // F_RDLCK only if nobody has it open to write
 // By any process of this host. False if the file system does not tell.
 bool is_open_elsewhere(const Descriptor& file);
 

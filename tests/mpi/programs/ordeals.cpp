@@ -1,4 +1,6 @@
 // ordeals CASE: each case does something, meets a fault at a gate, and then prints what it finds.
+#include <sys/mman.h>
+
 #include <random>
 #include <thread>
 
@@ -63,6 +65,17 @@ void closes_a_removed_file() {
   gate("start");
   if (rank == 0) close(file);
   gate("fault");
+}
+
+void keeps_what_a_command_replaced() {
+  if (rank == 0) put("table", "old");
+  meet();
+  const void* const mapped = mmap(nullptr, 3, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+  const int log = rank == 0 ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
+  meet();
+  if (rank == 0) put(log, "old"), must(std::system("sed -i s/old/new/ table log") == 0);
+  gate("fault");
+  if (rank == 0) put(log, "late"), say(static_cast<const char*>(mapped) + get("log"));
 }
 
 void hands_over() {
@@ -267,6 +280,7 @@ int main(int count, char** words) {
                    CASE(edits_by_command),
                    CASE(reopens_after_a_command),
                    CASE(closes_a_removed_file),
+                   CASE(keeps_what_a_command_replaced),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

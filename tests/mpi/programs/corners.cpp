@@ -136,19 +136,17 @@ void slow_pods() {
   }
 }
 
-// Prints the steps at which messages of another pod arrive.
+// In the shape 2x3.
 void hint_between_pods() {
-  for (int step = 0; step < 400; ++step) {
-    usleep(5000);
-    send(0, rank, 0), receive(rank, 0);
-    if (rank == 1) send(0, 0, 1);
-    if (rank != 0) continue;
-    int count = 0;
-    for (int has_come = 1; has_come != 0; count += has_come) {
-      MPI_Iprobe(1, 1, MPI_COMM_WORLD, &has_come, MPI_STATUS_IGNORE);
-      if (has_come != 0) receive(1, 1);
-    }
-    if (count > 0) std::printf("%d\n", step);
+  MPI_Comm pod = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 3, 0, &pod);
+  for (int step = 0; step < 300; ++step) {
+    if (rank == 0 && step == 200) send(0, 3, 1);
+    int has_come = 0;
+    if (rank == 3) MPI_Iprobe(0, 1, MPI_COMM_WORLD, &has_come, MPI_STATUS_IGNORE);
+    if (has_come != 0) receive(0, 1), std::printf("%d\n", step);
+    if (step < 120 && std::getenv("DAWDLES") != nullptr) usleep(40000);
+    MPI_Barrier(pod);
   }
 }
 

@@ -19,6 +19,9 @@ void keep_in_saves(Worker& worker, std::function<std::string()> fill);
 // What `fill` gave for the save that this worker starts from. None if that save had no `fill`.
 std::optional<std::string> saved_blob(Worker& worker);
 
+// Ends every keep of that variable, where Worker::release ends one.
+void release_wholly(Worker& worker, const void* variable);
+
 bool is_on_way_back_in(Worker& worker);
 
 // Whether the user has said, by `--accept-incomplete-save`, that no result depends on what the save

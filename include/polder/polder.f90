@@ -186,11 +186,11 @@ module polder
       integer(c_int), value :: root
     end subroutine
 
-    subroutine polder_f_keep(variable) bind(c)
+    subroutine polder_keep(variable) bind(c, name='polder_f_keep')
       type(*), target :: variable(..)
     end subroutine
 
-    subroutine polder_f_release(variable) bind(c)
+    subroutine polder_release(variable) bind(c, name='polder_f_release')
       type(*), target :: variable(..)
     end subroutine
 
@@ -244,6 +244,7 @@ module polder
 
   ! Given a component such as particles%mass, gfortran 12 moves the caller's own array if the
   ! procedure is bind(c). So each that takes an array has a plain one in front of it.
+  ! That gets a copy of a component, which polder_keep must not take for the variable.
 contains
   ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
   function polder_declare_array(name, mold, upper, lower, halo, access, per_pod)
@@ -332,16 +333,6 @@ contains
     type(*), intent(in) :: value(..)
     integer(c_int), value :: root
     call polder_f_broadcast(step, state, value, root)
-  end subroutine
-
-  subroutine polder_keep(variable)
-    type(*), target :: variable(..)
-    call polder_f_keep(variable)
-  end subroutine
-
-  subroutine polder_release(variable)
-    type(*), target :: variable(..)
-    call polder_f_release(variable)
   end subroutine
 
   ! The program has just set `values` from a clock or the like. A replay gets the first ones back.

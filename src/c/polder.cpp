@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "c/binding.hpp"
+#include "polder/binding.hpp"
 
 namespace {
 
@@ -314,7 +315,7 @@ void polder_keep(void* variable, size_t size) noexcept {
   worker().keep(core::variable_at(variable, size));
 }
 
-void polder_release(const void* variable) noexcept { worker().release(variable); }
+void polder_release(const void* variable) noexcept { core::release_wholly(worker(), variable); }
 
 size_t polder_get(polder_step step, polder_state state, void* out, size_t capacity) noexcept {
   const core::Bytes bytes = worker().get_state(id(step), id(state));

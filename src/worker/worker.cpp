@@ -443,6 +443,10 @@ std::optional<std::string> polder::core::saved_blob(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().saved();
 }
 
+void polder::core::release_wholly(Worker& worker, const void* variable) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_wholly(variable);
+}
+
 bool polder::core::is_on_way_back_in(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).loops_.reentering();
 }

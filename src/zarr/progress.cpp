@@ -66,6 +66,7 @@ void Progress::require_earlier_frames() const {
   if (write_ == 0 || (series_.kind != Series::kFrames && !is_mosaic)) return;
   const Mark found = mark();
   const std::uint64_t own = series_.worker->job_id();
+  if (is_of_this_run(found) && is_past()) return;  // a later series may have replaced them
   const bool has_all = shown_frames(folder()) >= write_ ||
                        (is_mosaic && (found.count + 1 >= 2 * place_ || does_without_lost_files()));
   if (has_all && found.job.value_or(own) == own) return;

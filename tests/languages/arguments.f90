@@ -5,7 +5,7 @@ program arguments
   type particle
     integer :: x, mass
   end type
-  type(particle), allocatable :: particles(:)
+  type(particle), allocatable, target :: particles(:)
   type(polder_state) :: total
   type(polder_step) :: step
   integer :: got
@@ -15,6 +15,7 @@ program arguments
   call polder_start()
   total = polder_declare_state('total', 0)
   allocate (particles(3), source=particle(1000, 1))
+  if (what == 'kept component') call polder_keep(particles%x)
   step = polder_loop(2)
   do while (polder_next(step))
     if (what == 'component') call polder_reduce(step, total, POLDER_ADD, particles%mass)

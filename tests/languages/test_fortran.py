@@ -59,6 +59,10 @@ def test_an_array_that_may_be_of_unknown_size_is_refused(arguments, what):
     assert result.status == 1 and "size is unknown" in result.stderr
 
 
+def test_a_component_cannot_be_kept(arguments):
+    assert "needs a contiguous variable" in run(arguments, "kept component").stderr
+
+
 def test_the_example(start_job, tmp_path):
     plate = np.zeros((130, 130))
     for _ in range(500):

@@ -15,18 +15,30 @@ from local_cluster import ROOT
 
 HERE = Path(__file__).parent
 
-# These depend on the moment of a save or a fault, or on the host's speed.
+# These depend on the moment of a save or a fault, on the host's speed, or on stray memory.
 SOMETIMES = {
     "damaged-ledger-lets-a-resume-mix-two-inputs",
     "hot-start-stopped-while-loading-needs-its-state-despite-a-save",
+    "kept-local-of-a-returned-function-ends-in-a-segfault",
+    "mpi-crash-fails-a-job-that-sleeps-until-a-set-time",
+    "mpi-crash-fails-a-job-whose-ranks-shorten-a-removed-file",
+    "mpi-crash-fails-a-job-whose-threads-flush-one-stream",
+    "mpi-moved-job-cannot-resume-if-a-rank-soon-rotates-a-log",
     "mpi-segfault-of-one-rank-loses-hundreds-of-anothers-lines",
     "replay-copies-a-shared-file-for-every-edit",
+}
+
+# These are fixed, and have no other test.
+FIXED = {
+    "collect-hoards-replaced-copies-and-fills-the-launchers-disk",
+    "one-crash-fails-a-job-whose-second-output-reuses-a-store",
+    "release-no-longer-ends-a-repeated-keep",
 }
 
 
 def case(slug):
     mark = pytest.mark.xfail(strict=slug not in SOMETIMES, raises=AssertionError, reason="open")
-    return pytest.param(slug, marks=mark)
+    return pytest.param(slug, marks=() if slug in FIXED else mark)
 
 
 @pytest.mark.parametrize("slug", [case(path.parent.name) for path in sorted(HERE.glob("*/run.py"))])

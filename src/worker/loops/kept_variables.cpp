@@ -43,6 +43,10 @@ void KeptVariables::remove(const void* address) {
   if (known->calls.empty()) kept_.erase(known);
 }
 
+void KeptVariables::remove_wholly(const void* address) {
+  if (const auto known = find(address); known != kept_.end()) kept_.erase(known);
+}
+
 void KeptVariables::end_superstep() {
   for (Kept& one : kept_)
     one.calls.erase(one.calls.lower_bound(loops_.frames().size()), one.calls.end());

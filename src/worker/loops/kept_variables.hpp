@@ -18,7 +18,8 @@ class KeptVariables {
 
   void add(core::Variable variable);
   void remove(const void* address);  // undoes one add()
-  void end_superstep();              // removes those that the innermost superstep has added
+  void remove_wholly(const void* address);
+  void end_superstep();  // removes those that the innermost superstep has added
 
   // Finds most of those whose function has returned. An inlined function leaves no such trace.
   void refuse_dead_ones() const;

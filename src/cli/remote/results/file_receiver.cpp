@@ -236,6 +236,7 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
   const FileStamp stamp = stamp_of(std::exchange(file_, {})).value_or(FileStamp());
   const LauncherManifest manifest(folder_, part.job);
   manifest.enter_inbox();
+  if (const auto last = replacements_.extract(part.name)) manifest.settle(last.mapped());
   manifest.change(part.name, [&](NameSlot& slot) {
     manifest.adopt_unheard(slot, version);
     const bool is_wanted = manifest.with(slot.history, version).wants(version, slot.file);
@@ -250,8 +251,9 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
       remove_stale_previews(folder_, part.name, manifest);
       slot.history.installed = results::seal_of(stamp, version.digest);
     }
-    Replacement{part.job.job, part.name, slot, {draft_, version.digest, stamp}, true}.perform(
-        folder_);
+    Replacement replacement{part.job.job, part.name, slot, {draft_, version.digest, stamp}, true};
+    replacement.perform(folder_);
+    if (slot.file) replacements_[part.name] = std::move(replacement);
     slot.history.note_copy(version, dropped);
     slot.file = version.digest;
     slot.stamp = stamp;

@@ -39,7 +39,8 @@ class FileReceiver {
   std::string refusal_;
   std::filesystem::path draft_;  // beside its target
   Descriptor file_;
-  std::uint64_t size_ = 0;  // of the draft
+  std::uint64_t size_ = 0;                           // of the draft
+  std::map<std::string, Replacement> replacements_;  // so that each name holds one old copy
 };
 
 }  // namespace polder::remote

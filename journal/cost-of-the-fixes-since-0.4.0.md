@@ -11,9 +11,16 @@ but not yet those to written files and hung workers.
 The forecast's digests were equal, and its times differ by less than their spread. The MPI program, which does little but change files, is 17% slower.
 Another tenant of the host held up the release's second round, so that its MPI run was cut off.
 
+With those fixes too, as `--shape 2x3 --local 6`:
+
+| program | 0.4.0 | new |
+|---|---|---|
+| the same forecast, with `--cells 2000 --steps 600` | 4.8, 5.1, 5.6 s | 5.1, 5.1, 5.2 s |
+| Python, in which each rank writes a new file in each of 500 supersteps | 1.8, 1.7, 1.9 s | 2.6, 2.6, 2.4 s |
+
 Single runs on a busy host show two larger costs:
 
 - MPI steps whose ranks talk in turn take about twice as long, since pacing is deleted.
 - A Python superstep with an inner loop reads all writeable data. Beside a constant GiB it takes 240 ms, from 20 µs.
 
-Not measured: a forecast with a crash, an open stencil's copy to its partner after each advance, and a save's sync of written files.
+Not measured: a forecast with a crash, and an open stencil's copy to its partner after each advance.

@@ -199,8 +199,10 @@ bool Judge::is_still_shown(const std::string& name, Kind kind) const {
   if (found == notes.end() || !stamp || !replaces(kind)) return false;
   const Note& own = found->second;
   if (kind == Kind::kRemove && (!stamp->is_folder() || own.renamed_with.empty())) return false;
+  // A pod-mate that has moved to this disk writes its earlier versions here for the first time.
   const auto is_later = [&](const Author& author, const Note& note) {
-    return author.run == run_.id && is_mate(author.rank) && note.last.stretch > moment_.stretch;
+    return author.run == run_.id && is_mate(author.rank) &&
+           (note.last.stretch > moment_.stretch || note.made_in > own.made_in);
   };
   return own.size_left && (stamp->is_folder() || stamp->size == own.size_left) &&
          own.holder == Holder::kNobody && !own.has_versions && !own.rests_on_observation &&

@@ -51,9 +51,22 @@ An outlet hangs on the flows around it, and this hangs only on its own level. A 
 We also let a hump of 0.5 m ring for over 30,000 steps in 36 random basins, with n = 0.002, Coriolis of up to 0.04 radians a step, trenches at the edges and drowned levees. With an open edge at most 13 mm were left,
 but for one pit that had kept what spilled into it.
 
+## Rivers at an open edge
+
+Flather's condition needs the current outside. At the edge, a river's flood looks just like a wave that leaves, and its time of travel is unknown. We weighed these:
+
+| the current is | what goes wrong |
+|---|---|
+| the inflows' present discharge | the sea is drawn down until a flood arrives, and for good behind a barrier |
+| a slow mean of the flow | a flood that rises in an hour lifts the mouth in full |
+| anything up to the greatest discharge so far | [waves are reflected for ever](bugs/past-river-flood-makes-an-open-edge-reflect.md), and a hot start needs all past rows |
+| **anything from the lesser of the first two to a fading greatest discharge** | waves are partly reflected for some hours after a change |
+
+That takes two numbers and a start time in a node on each cell. The mean is over half the memory's age, and at most 12 hours, so a cold start soon knows its river.
+
 ## What is left
 
-- The edge knows no current outside, so a steady flow across it stands q / c too high, and oblique waves are partly reflected. A condition of second order needs a state along the edge.
+- The edge knows no current outside but that of inflows, so any other steady flow across it stands q / c too high, and oblique waves are partly reflected. A condition of second order needs a state along the edge.
 - The two parts of a live wind are two feeds. If the file changes between the looks at them, they differ for one period.
 
 ## The lake's tilt

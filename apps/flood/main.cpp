@@ -26,6 +26,7 @@ void run(polder::Job& job, const Options& options) {
     scenario().problem.arrival_depth = as_run.arrival_depth;
     scenario().problem.records = as_run.records;
     scenario().problem.pipes = as_run.pipes;
+    scenario().problem.inflows_to_open_edges = as_run.inflows_to_open_edges;
     // A job cannot change its files, so it keeps what was accepted when it began.
     if (!is_inherited && !options.out.empty())
       gis().refuse_to_replace_inputs(scenario(), options.out);

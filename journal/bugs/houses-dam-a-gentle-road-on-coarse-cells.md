@@ -1,7 +1,5 @@
 # Houses dam a smooth, gentle road
 
-**Open.**
-
 **Found by** independent testing of [the fix for fine cells](houses-dam-a-road-again-on-fine-cells.md), by a model. That fix had brought it to cells of over 2 m.
 
 **How it shows.** With n = 0.012 and a slope of 0.0014, a flow of 0.120 m stands 0.142 m deep between two houses that it never touches.

@@ -1,11 +1,15 @@
 # A past river flood made an open edge reflect
 
-**Open.** In part: a flood since time 0 never fades, even over hot starts, and an inflow that does not reach the sea still counts. A memory that fades belongs in the saved state.
+**Found by:** independent testing of [the fix for lifted estuaries](river-across-an-open-edge-lifts-the-whole-estuary.md), by a model. That fix had caused it.
 
-**Found by** independent testing of the flood model, by a model. A river's file with 3,000 m³/s nine days before the start left an echo of 0.275 m after a surge of 0.43 m.
+**How it showed:** 3,000 m³/s nine days before the start left an echo of 0.275 m after a surge of 0.43 m. So did a river in another valley.
 
-**Cause.** `RiverHead` took each inflow's greatest discharge from its file's first row on.
+**Cause:** The edge held its level for any flow from none to the greatest that all inflows had ever had.
 
-**Fixed so far.** Rows before time 0 no longer count. It costs nothing in a step.
+**Fix:** [Each cell remembers](../flood-surge.md#rivers-at-an-open-edge) a flood that fades, and the flow that it has seen. So a steady river reflects
+nothing either. Inflows are followed down the terrain, and those that end elsewhere do not count. A first fix had only dropped the rows before time 0.
 
-**Test.** `test_a_flood_before_the_run_does_not_change_an_open_edge` in `tests/flood_physics/test_drawn_structures.py`.
+**Cost:** A node on each cell of an open edge, if there are inflows. All workers then read the scenario, and those at the edge follow the
+rivers. A job that 0.4.0 began has no such nodes, so its rivers need their head until the next hot start.
+
+**Test:** `tests/flood_physics/test_rivers_at_open_edges.py`.

@@ -1,6 +1,4 @@
-# A wide pump at an angle reaches across a dike of the terrain
-
-**Open.**
+# A wide pump at an angle reached across a dike of the terrain
 
 **Found by:** reading the code, by a model.
 
@@ -8,6 +6,9 @@
 
 **Cause:** Strands keep their side only of drawn levees. Every worker lays them out, and only those nearby read the terrain.
 
-**Tried:** Nothing yet.
+**Fix:** The terrain is read along each end's row of strands. They move closer together to stay short of the first ridge of 0.3 m. A bank
+that only rises is no ridge, or the strands around a sump would all crowd into it.
 
-**Test:** `tests/flood_physics/test_drawn_structures.py`, as an expected failure.
+**Cost:** Each worker reads those cells, for pipes of more than one strand.
+
+**Test:** `tests/flood_physics/test_drawn_structures.py`.

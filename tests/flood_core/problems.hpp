@@ -137,6 +137,8 @@ inline Problem with_surge(Problem problem) {
                    return GlobePlace{0.8F - 1e-3F * row, 0.28F, 0.96F};
                  }};
   problem.levels[0].is_open = true;
+  if (!problem.inflows.empty())
+    problem.inflows_to_open_edges = [] { return std::vector<std::size_t>{0}; };
   problem.levels[0].reference_pressure = 1000;
   return problem;
 }

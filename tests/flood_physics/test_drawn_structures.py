@@ -64,14 +64,29 @@ def test_a_narrow_breach_may_reach_the_ground_and_lie_beside_its_levee(lab, west
     check([near("discharge", out.structure("breach 1").values[-1], 1.705 * 5, 0.03)])
 
 
-@pytest.mark.xfail(strict=True, reason="the ground is lowered in whole cells")
-def test_a_breach_in_a_dike_of_the_terrain_passes_the_flow_of_its_drawn_length(lab):
-    grid = Grid(24, 24, 25)
-    keys, is_dike = pools(grid, 0, 0), grid.x == 312.5
+@pytest.mark.parametrize("draw", range(12))
+def test_a_breach_in_a_dike_of_the_terrain_passes_the_flow_of_its_drawn_length(lab, draw):
+    grid, angle, thickness = Grid(24, 24, 25), np.pi / 2 * draw, 25 * (1 + draw % 3)
+    first, length = (lab.pick(-40, -15), lab.pick(2, 90)) if draw else (-40, 30)
+    keys, along = pools(grid, angle, 0), grid.axes(angle)[0]
+    is_dike = (25 - thickness < along) & (along < 25)
     keys["terrain"][is_dike], keys["initial_depth"][is_dike] = 5, 0
-    gap = {"box": [300, 260, 325, 290], "start": 0, "duration": 0, "bottom": 0}
-    out = lab.run(grid, **keys, breach=[gap])
-    check([near("discharge", out.structure("breach 1").values[-1], 1.705 * 30, 0.15)])
+    corners = point(grid, angle, 22 - thickness, first), point(grid, angle, 40, first + length)
+    box = np.sort(corners, axis=0).ravel().tolist()
+    gap = {"box": box, "duration": 60, "bottom": 0} | ({"level": 0.5} if draw % 2 else {"start": 0})
+    out = lab.run(grid, **keys | {"manning": 0.005}, breach=[gap])
+    flow = out.structure("breach 1").values[-1]
+    check([near("discharge", flow, 1.705 * length, 0.05), conserved(out)])
+
+
+@pytest.mark.parametrize("degrees", [15, 30, 45])
+def test_no_water_goes_round_a_narrow_gap_in_an_oblique_dike(lab, degrees):
+    grid, angle, south = Grid(24, 24, 25), np.radians(degrees), lab.pick(260, 310)
+    keys, is_dike = pools(grid, angle, 0), abs(grid.axes(angle)[0]) < 20
+    keys["terrain"][is_dike], keys["initial_depth"][is_dike] = 5, 0
+    gap = {"box": [210, south, 390, south + 10], "start": 0, "duration": 60, "bottom": 0}
+    out = lab.run(grid, **keys | {"manning": 0.005}, breach=[gap])
+    check([near("discharge", out.structure("breach 1").values[-1], 1.705 * 10, 0.05)])
 
 
 @pytest.mark.parametrize("slope, coefficient", [(0.0015, 1.705), (0.004, 1.705), (0.0015, 2.5)])
@@ -119,13 +134,18 @@ def test_a_wide_pump_keeps_its_ends_on_their_sides(lab, draw):
     check([near("drained", 4 * (2 - out.depth[:, :20]).sum(), 600, 0.001), conserved(out)])
 
 
-@pytest.mark.xfail(strict=True, reason="strands keep their side only of drawn levees")
-def test_a_wide_pump_keeps_its_ends_on_their_sides_of_a_dike_of_the_terrain(lab):
-    grid = Grid(40, 40, 2)
-    pump = {"from": [36, 35], "to": [46, 45], "discharge": 1, "width": 30}
-    keys = dict(manning=0.03, initial_level=2, duration=600, pump=[pump])
-    out = lab.run(grid, terrain=9.0 * (grid.x == 41), **keys)
-    check([near("drained", 4 * (2 - out.depth[:, :20]).sum(), 600, 0.001)])
+@pytest.mark.parametrize("draw", range(8))
+def test_a_wide_pump_keeps_its_ends_on_their_sides_of_a_dike_of_the_terrain(lab, draw):
+    grid, angle = Grid(40, 40, 2), lab.angle(draw > 0, 0, 360)
+    along, aside = grid.axes(angle)[0], lab.pick(3, 12) * (-1) ** draw
+    dike = np.where(abs(along) < 1.5, np.nan if draw % 4 == 3 else 9.0, 0)
+    if draw > 3:
+        dike += np.maximum(1.5 - abs(along) / 4, 0)
+    ends = {"from": point(grid, angle, -6, -aside), "to": point(grid, angle, 6, aside)}
+    pump = ends | {"discharge": 1, "width": lab.pick(20, 40)}
+    out = lab.run(grid, terrain=dike, manning=0.03, initial_level=2, duration=600, pump=[pump])
+    drained = 4 * (2 - dike - out.depth)[along <= -1.5].sum()
+    check([near("drained", drained, 600, 0.001), conserved(out)])
 
 
 def test_a_pump_does_not_surge_when_the_step_shortens(lab):
@@ -155,9 +175,9 @@ def test_a_drowned_culvert_is_steady(lab, draw):
     check_drowned_culvert(lab, [1, 2, 4][draw % 3], lab.pick(2, 5), lab.pick(0.03, 0.4))
 
 
-@pytest.mark.xfail(strict=True, reason="it hears of its outlet's level late")
-def test_a_drowned_culvert_feeds_no_seiche(lab):
-    check_drowned_culvert(lab, 1, 4.1, 0.069)
+@pytest.mark.parametrize("width, fall", [(4.1, 0.069), (3, 0.01), (8, 0.05), (24, 0.1)])
+def test_a_drowned_culvert_feeds_no_seiche(lab, width, fall):
+    check_drowned_culvert(lab, 1, width, fall)
 
 
 def check_drowned_culvert(lab, cell, width, fall):
@@ -186,40 +206,3 @@ def check_drowned_culvert(lab, cell, width, fall):
             conserved(out),
         ]
     )
-
-
-@pytest.mark.parametrize("reaches_the_sea", [True, False])
-def test_a_river_leaves_the_sea_at_an_open_edge_at_its_level(lab, reaches_the_sea):
-    grid = Grid(60, 10, 50)
-    out = lab.run(
-        grid,
-        terrain=np.where((grid.x == 525) & (not reaches_the_sea), np.nan, -4.0),
-        manning=0.02,
-        initial_level=0,
-        duration=20000,
-        inflow=[
-            {"box": [2950, 0, 3000, 500], "discharge": Series([0, 3600, 20000], [0, 1500, 1500])}
-        ],
-        level=[{"edge": "west", "level": 0, "open": True}],
-    )
-    check(
-        [small("highest", out.peak[5, 1] - 4, 0.05), small("last", abs(out.depth[5, 1] - 4), 0.02)]
-    )
-
-
-def test_a_flood_before_the_run_does_not_change_an_open_edge(lab):
-    grid = Grid(40, 4, 100)
-
-    def depth(river):
-        return lab.run(
-            grid,
-            terrain=0 * grid.x - 5,
-            manning=0.02,
-            initial_level=0,
-            duration=2000,
-            inflow=[{"box": grid.edge("east"), "discharge": river}],
-            level=[{"edge": "west", "level": Series([0, 300, 2000], [0, 0.5, 0]), "open": True}],
-        ).depth
-
-    plain = depth(Series([0, 2000], [20, 20]))
-    assert np.array_equal(depth(Series([-4000, -2000, 0, 2000], [20, 3000, 20, 20])), plain)

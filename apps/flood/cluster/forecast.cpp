@@ -245,7 +245,8 @@ void run_forecast(polder::Job& job, const Commission& commission) {
         !has_digest(problem, keeps_results, digest - migration::kMarkOfLaterJobs);
     if (is_of_0_4) require_digest(problem, keeps_results, digest);
     Problem given = old ? migration::Predecessor::inherited(problem) : problem;
-    if (is_of_0_4) migration::declare_as_0_4(given);
+    // The first save of 0.4.0 may have its outline alone.
+    if (is_of_0_4 || !outline.needs_all) migration::declare_as_0_4(given);
     if (commission.approve) commission.approve(given, old != nullptr);
     return given;
   };

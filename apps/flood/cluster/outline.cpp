@@ -25,7 +25,8 @@ Outline Outline::of(const Problem& problem) {
           .has_peak_time = problem.records.peak_time,
           .has_time_flooded = problem.records.time_flooded,
           .has_requirements = !problem.requirements.empty(),
-          .needs_all = problem.structure_count() > 0 || problem.records.peak_height};
+          .needs_all = problem.structure_count() > 0 || problem.records.peak_height ||
+                       problem.inflows_to_open_edges};
 }
 
 Problem Outline::hollow_problem() const {

@@ -71,21 +71,34 @@ void for_each_masked(const GroundView& ground, const Window& box, const auto& ac
   }
 }
 
+std::vector<LevelEdge> level_edges(const Problem& problem, bool are_open) {
+  std::vector<LevelEdge> edges;
+  std::size_t first_point = 0;
+  for (const Level& level : problem.levels) {
+    if (level.edge && level.is_open == are_open)
+      edges.emplace_back(level, first_point, problem.grid());
+    first_point += level.points.size();
+  }
+  return edges;
+}
+
 }  // namespace
 
 Forcing::Forcing(const Problem& problem)
-    : problem_(problem), rainfall_(problem), outflows_(problem), air_(problem.air) {
+    : problem_(problem),
+      rainfall_(problem),
+      outflows_(problem),
+      air_(problem.air),
+      held_edges_(level_edges(problem, false)),
+      open_edges_(problem, level_edges(problem, true)) {
   for (const Inflow& inflow : problem.inflows) {
     supplies_.push_back(
         {RunningTotal(inflow.discharge), std::nullopt,
          std::accumulate(inflow.cells.begin(), inflow.cells.end(), Window(), std::bit_or())});
   }
-  std::size_t first_point = 0;
   for (const Level& level : problem.levels) {
-    if (level.edge)
-      (level.is_open ? open_edges_ : held_edges_).emplace_back(level, first_point, problem.grid());
-    first_point += level.points.size();
-    follows_pressure_.resize(first_point, level.reference_pressure ? 1 : 0);
+    follows_pressure_.insert(follows_pressure_.end(), level.points.size(),
+                             level.reference_pressure ? 1 : 0);
   }
   if (std::ranges::count(follows_pressure_, 1) == 0) follows_pressure_.clear();
 }
@@ -110,11 +123,7 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
       if (level.reference_pressure) dose.levels.back() += head_of(*level.reference_pressure);
     }
   }
-  const auto is_near = [&](const LevelEdge& edge) { return !(edge.cells & cells).empty(); };
-  if (!supplies_.empty() && std::ranges::any_of(open_edges_, is_near)) {
-    if (!river_head_) river_head_.emplace(problem_, open_edges_);
-    dose.river_head = river_head_->at(tick.end(), dose.levels);
-  }
+  dose.rivers = open_edges_.rivers(tick.end(), dose.levels, cells);
   return dose;
 }
 
@@ -125,8 +134,9 @@ bool Forcing::feeds(const Dose& dose, const Window& cells) const {
   return false;
 }
 
-Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterView& old,
-                       const Forced& forced, const Window& box) const {
+Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Nodes& nodes,
+                       const WaterView& old, const Forced& forced, const Window& box,
+                       const Window& stepped) const {
   const Plane<float>& depth = forced.depth;
   Volumes moved;
   if (box.empty()) return moved;
@@ -142,12 +152,12 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
     moved.infiltration = kernel::soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
   moved.outflow = dose.drains->drain(dose.step, ground, old, depth, box);
-  if (!open_edges_.empty()) {
+  if (!open_edges_.edges().empty()) {
     const auto outside = [&](CoastPlace place, Index row, Index column) {
       return depth_at_level(dose, ground, place, row, column);
     };
-    moved.level =
-        radiate(open_edges_, dose.step, std::ref(outside), dose.river_head, old, depth, box);
+    moved.level = open_edges_.radiate({dose.tick, dose.step, std::ref(outside), dose.rivers}, nodes,
+                                      old, depth, box, stepped);
   }
   moved.level += hold_levels(dose, ground, depth, box);
   return moved;
@@ -209,7 +219,7 @@ void Forcing::for_each_source(std::span<const Dose> doses, const auto& action) c
     if (std::ranges::any_of(doses, adds)) action(supplies_[inflow].bounds);
   }
   for (const LevelEdge& edge : held_edges_) action(edge.cells);
-  for (const LevelEdge& edge : open_edges_) action(edge.cells);
+  for (const LevelEdge& edge : open_edges_.edges()) action(edge.cells);
 }
 
 Window Forcing::stirred_in(const Dose& dose, const Window& cells) const {

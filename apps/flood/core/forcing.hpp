@@ -31,7 +31,7 @@ class Forcing {
     std::shared_ptr<const Drains> drains;
     std::vector<float> levels;               // at the points of all levels
     std::shared_ptr<const Weather> weather;  // null with no wind, pressure or Coriolis
-    float river_head = 0;                    // as RiverHead gives it
+    OpenEdges::Rivers rivers;
   };
 
   // It may be applied only to `cells`. Throws InputError.
@@ -41,9 +41,10 @@ class Forcing {
   bool feeds(const Dose& dose, const Window& cells) const;
 
   // Changes the depth in `box`, and returns what it has moved there. Where it feeds, it adds to
-  // what has arrived.
-  Volumes apply(const Dose& dose, const GroundView& ground, const WaterView& old,
-                const Forced& forced, const Window& box) const;
+  // what has arrived. It sets the open edges' nodes in `stepped`.
+  Volumes apply(const Dose& dose, const GroundView& ground, const Nodes& nodes,
+                const WaterView& old, const Forced& forced, const Window& box,
+                const Window& stepped) const;
 
   void for_each_held(const GroundView& ground, const Window& box,
                      const std::function<void(Index row, Index column)>& action) const;
@@ -78,8 +79,7 @@ class Forcing {
   Outflows outflows_;
   Air air_;
   std::vector<LevelEdge> held_edges_;
-  std::vector<LevelEdge> open_edges_;
-  std::optional<RiverHead> river_head_;  // once one of those has been near
+  OpenEdges open_edges_;
   // By point, 1 if its level follows the air's pressure, or else 0. Empty if none does.
   std::vector<float> follows_pressure_;
 };

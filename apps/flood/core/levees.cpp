@@ -44,8 +44,9 @@ float approach_head(const WaterView& old, const Levees::Piece& piece, float velo
 
 // The water over the crest has inertia, and loses the head that the weir's formula needs for its
 // flow. So a steady flow is the formula's, which by itself would swing where the levels meet.
-FaceState over_crest(const scheme::Coefficients& step, std::span<const Sill> sills,
-                     WaterColumn here, WaterColumn next, float old_flow, float approach) {
+FaceState over_crest(const scheme::Coefficients& step, const Levees::Piece& piece,
+                     std::span<const Sill> sills, WaterColumn here, WaterColumn next,
+                     float old_flow, float approach) {
   const auto head_of = [](WaterColumn cell, float crest) {
     return std::max(cell.depth - (crest - cell.bed), 0.0F);
   };
@@ -80,8 +81,9 @@ FaceState over_crest(const scheme::Coefficients& step, std::span<const Sill> sil
   const float braked =
       std::abs(pushed) / (0.5F + std::sqrt(0.25F + pull * std::abs(pushed) / squared));
   const float flow = std::copysign(std::min(braked, free[pushed < 0 ? 1 : 0]), pushed);
-  // The speed that it gains over the crest is lost behind it.
-  const float velocity = flow / giver.depth;
+  // The speed that it gains over a thin wall is lost behind it. In a gap of the terrain it goes on.
+  const float in_gap = std::max(2 * deepest / 3, head_of(pushed < 0 ? here : next, lowest));
+  const float velocity = flow / (piece.is_flank ? piece.length * in_gap : giver.depth);
   if (std::abs(velocity) < scheme::kLeastSpeed) return {};
   return {velocity, scheme::with_grain(flow, here.depth + next.depth)};
 }
@@ -174,16 +176,40 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
   return pieces;
 }
 
+std::vector<Levees::Piece> flanks_of(const Problem& problem) {
+  std::vector<Levees::Piece> pieces;
+  for (std::size_t breach = 0; breach < problem.breaches.size(); ++breach) {
+    for (const Crest& flank : problem.breaches[breach].flanks) {
+      pieces.push_back({flank.face,
+                        0,
+                        {{flank.height, kBroadCrest * flank.length, {breach}}},
+                        std::max(flank.length, 1.0F),
+                        true});
+      if (flank.length < 1)
+        pieces.back().parts.push_back({flank.height, kBroadCrest * (1 - flank.length)});
+    }
+  }
+  // Where boxes overlap, the end of one is no end of the gap.
+  std::erase_if(pieces, [&](const CellFace& face) {
+    return std::ranges::count_if(problem.breaches,
+                                 [&](const Breach& one) { return one.takes(face); }) > 1;
+  });
+  return pieces;
+}
+
 }  // namespace
 
 Levees::Levees(const Problem& problem)
-    : problem_(problem), breaches_(problem), pieces_(highest_pieces(problem)) {}
+    : problem_(problem),
+      breaches_(problem),
+      pieces_(highest_pieces(problem)),
+      flanks_(flanks_of(problem)) {}
 
 void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                                const Window& cells, const auto& action) const {
   std::vector<Sill> sills;
-  pieces_.for_each_in(cells, [&](const Piece& piece) {
-    const std::optional<Series>& gate = problem_.levees[piece.levee].gate;
+  // Returns whether any is above the ground.
+  const auto find_sills = [&](const Piece& piece, const std::optional<Series>& gate) {
     const float bed = std::max(*ground.bed.at(piece.row, piece.column),
                                *ground.bed.at(piece.next_row(), piece.next_column()));
     sills.clear();
@@ -193,7 +219,17 @@ void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const
         crest = breaches_.lowered(breach, piece, crest, nodes, tick.end());
       sills.push_back({std::max(crest, bed), part.coefficient});
     }
-    if (std::ranges::max(sills, {}, &Sill::height).height > bed) action(piece, sills);
+    return std::ranges::max(sills, {}, &Sill::height).height > bed;
+  };
+  pieces_.for_each_in(cells, [&](const Piece& piece) {
+    if (find_sills(piece, problem_.levees[piece.levee].gate)) action(piece, sills);
+  });
+  flanks_.for_each_in(cells, [&](const Piece& piece) {
+    const auto start =
+        breaches_.start_of(piece.parts[0].breaches[0], nodes, piece.row, piece.column);
+    if (!start || tick.end() <= *start) return;
+    find_sills(piece, std::nullopt);
+    action(piece, sills);
   });
 }
 
@@ -208,7 +244,7 @@ void Levees::spill(const Tick& tick, const scheme::Coefficients& step, const Gro
       return (piece.is_south ? south : east).at(piece.row, piece.column);
     };
     const FaceState face =
-        over_crest(step, sills, column_at(piece.row, piece.column),
+        over_crest(step, piece, sills, column_at(piece.row, piece.column),
                    column_at(piece.next_row(), piece.next_column()), *of_face(old.east, old.south),
                    approach_head(old, piece, *of_face(old.east_velocity, old.south_velocity)));
     *of_face(next.east, next.south) = face.flow;

@@ -6,7 +6,7 @@
 namespace flood {
 
 // All of a problem's levees and weirs. A face with any crest above the ground on both its sides
-// gets the flow of a weir in place of the scheme's.
+// gets the flow of a weir in place of the scheme's. So does a flank of a breach that has begun.
 class Levees {
  public:
   // A length of crest that has one height at any time.
@@ -21,6 +21,7 @@ class Levees {
     std::size_t levee = 0;
     std::vector<Part> parts;  // side by side
     float length = 0;         // of them all, in cells
+    bool is_flank = false;    // then that length is at least 1
   };
 
   explicit Levees(const Problem& problem);
@@ -43,6 +44,7 @@ class Levees {
   const Problem& problem_;
   Breaches breaches_;
   ByCell<Piece> pieces_;
+  ByCell<Piece> flanks_;  // the first part of each is its breach's
 };
 
 }  // namespace flood

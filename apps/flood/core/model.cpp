@@ -125,13 +125,11 @@ Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const Wa
   const Forced forced = room_for(sides, old.depth, has_pipes || forcing_.feeds(terms, sides),
                                  terms.weather != nullptr);
   const float overdraft = kernel::move_water(terms.step, old, forced.depth, panel);
-  if (has_pipes) {
-    structures_.pipes.convey(terms.tick, ground, nodes, old, forced, sides,
-                             nodes.set ? panel : Window{});
-  }
+  const Window stepped = nodes.set ? panel : Window{};
+  if (has_pipes) structures_.pipes.convey(terms.tick, ground, nodes, old, forced, sides, stepped);
   for (const Window& part : (sides & problem_.grid()).around(counted))
-    forcing_.apply(terms, ground, old, forced, part);
-  const Volumes moved = forcing_.apply(terms, ground, old, forced, counted & sides);
+    forcing_.apply(terms, ground, nodes, old, forced, part, stepped);
+  const Volumes moved = forcing_.apply(terms, ground, nodes, old, forced, counted & sides, stepped);
   if (terms.weather) kernel::find_kicks(terms.step, *terms.weather, old, forced, panel);
   const float speed = kernel::step_faces(terms.step, ground, old, forced, next, panel, cells);
   structures_.levees.spill(terms.tick, terms.step, ground, nodes, old, forced.depth, next, panel);

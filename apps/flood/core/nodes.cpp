@@ -24,13 +24,20 @@ Wiring::Wiring(const Problem& problem) {
       nodes.push_back({to.row, to.column});
     }
   }
+  const auto add_cells = [&](const char* kind, const Window& place, const Window& cells) {
+    add_part(fmt::format("{} {} {} {} {}", kind, place.top, place.left, place.bottom, place.right),
+             cells.size());
+    for_each_cell(cells, [&](Index row, Index column) { nodes.push_back({row, column}); });
+  };
   for (const Breach& breach : problem.breaches) {
     first_of_breach.push_back(nodes.size());
-    if (!breach.level) continue;
-    const auto [top, left, bottom, right] = breach.cells;
-    const Window cells = in_and_around(breach, problem);
-    add_part(fmt::format("breach {} {} {} {}", top, left, bottom, right), cells.size());
-    for_each_cell(cells, [&](Index row, Index column) { nodes.push_back({row, column}); });
+    if (breach.level) add_cells("breach", breach.cells, in_and_around(breach, problem));
+  }
+  for (const Level& level : problem.levels) {
+    if (!level.is_open || !problem.inflows_to_open_edges) continue;
+    first_of_open_edge.push_back(nodes.size());
+    const Window cells = cells_on(*level.edge, problem.grid());
+    add_cells("open edge", cells, cells);
   }
 }
 

@@ -36,7 +36,7 @@ struct NodeState {
 };
 
 // The nodes of a problem: both ends of each pipe's strands, and then, row by row, the cells in and
-// around each breach that waits for a level.
+// around each breach that waits for a level, and those of each open edge that rivers may cross.
 struct Wiring {
   struct Node {
     Index row = 0;
@@ -62,6 +62,7 @@ struct Wiring {
   std::vector<Link> links;  // the nth leads to the nth node
   std::vector<Part> parts;
   std::vector<std::size_t> first_of_breach;  // its first node, if it has any
+  std::vector<std::size_t> first_of_open_edge;
 };
 
 // A node's state, or a signal on its way to that node. A plain value with no padding.

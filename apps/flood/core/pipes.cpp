@@ -13,9 +13,10 @@ namespace {
 // its level. Even a pit of one cell then settles (journal/flood-structures.md).
 constexpr double kGrowthOfFlow = 0.25;
 constexpr double kGrowthForPit = 0.2;
-// The same share, either way, for the fall that is to spare. With 1 a wide box pulses, and with 0.1
-// a pit overshoots.
+// The same share, either way, for the fall that is to spare. With 0.1 a pit overshoots.
 constexpr double kChangeForFall = 0.3;
+// That of all strands together, once the flow is nearly steady. More would feed a seiche.
+constexpr double kChangeWhenSteady = 0.12;
 
 // The most grains, up to so many, that change this depth exactly.
 std::int64_t whole_grains(double grains, float depth) {
@@ -70,7 +71,14 @@ double let_in(const Culvert& culvert, double share, const NodeState& state, doub
   // that it makes itself, too late, and pulse.
   const double flow = state.flow / share;
   const double spare = head - tail - flow * flow / conductance;
-  const double change = kChangeForFall * std::abs(spare) * cell_area_per_step / round_trip_steps;
+  if (spare == 0) return std::min<double>(share * inlet, state.flow);
+  // It must hurry only if that fall is a large one. Nor is it filling a pit, if the outlet stands
+  // too high by less than one step's water.
+  const double large = std::max({std::abs(head - tail), flow * flow / conductance,
+                                 spare < 0 ? state.flow / cell_area_per_step : 0});
+  const double haste = std::min(std::abs(spare) / large, 1.0);
+  const double gain = std::max(kChangeForFall * haste * haste * haste, kChangeWhenSteady * share);
+  const double change = gain * std::abs(spare) * cell_area_per_step / round_trip_steps;
   const double steady = share * std::sqrt(conductance * std::max(head - tail, 0.0));
   return std::min(share * inlet,
                   std::clamp(steady, state.flow - change,

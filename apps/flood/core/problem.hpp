@@ -241,6 +241,9 @@ struct Problem {
 
   std::vector<Inflow> inflows;
   std::vector<Level> levels;
+  // Set if there are inflows and open edges. It gives the numbers of those that may get there. It
+  // reads the terrain down their courses, so only a worker near such an edge should ask.
+  std::function<std::vector<std::size_t>()> inflows_to_open_edges;
   std::vector<Outflow> outflows;  // where they overlap, the last one counts
   std::vector<Rain> rains;
   std::vector<RainGrid> rain_grids;

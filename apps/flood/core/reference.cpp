@@ -94,7 +94,7 @@ Reference::Reference(const Problem& problem)
     if (-depth > found.overdraft) note({.overdraft = -depth}, row, column);
   });
   structures_.pipes.convey(tick, ground, nodes, old, forced, grid, grid);
-  const Volumes moved = forcing_.apply(dose, ground, old, forced, grid);
+  const Volumes moved = forcing_.apply(dose, ground, nodes, old, forced, grid, grid);
   if (dose.weather) kernel::find_kicks(dose.step, *dose.weather, old, forced, grid);
 
   const float beat = std::max(dose.step.beat, 1.0F);

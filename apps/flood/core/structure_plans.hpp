@@ -42,11 +42,13 @@ struct Crest {
       false;  // it shares the face of the crest before it, and does not stand behind that
 };
 
+inline constexpr float kBroadCrest = 1.705F;  // its free flow in m2/s for a head of 1 m
+
 // A levee or a weir: a thin wall between cells, over which water spills.
 struct Levee {
   std::string name;
   std::vector<Crest> crests;
-  float coefficient = 1.705F;  // the free flow in m2/s for a head of 1 m, here of a broad crest
+  float coefficient = kBroadCrest;
   std::optional<Series> gate;  // if set, the height of all its crests
   std::vector<Segment> drawn;  // the segments that its crests stand for
 };
@@ -108,6 +110,9 @@ struct Breach {
   float bottom = 0;
   // Its north-west and south-east corners. If set, crests sink only as far as they are drawn in it.
   std::optional<Segment> box;
+  // Where it ends within a cell of a dike of the terrain: faces that are as long as the gap is
+  // drawn there, with the height of the intact ground.
+  std::vector<Crest> flanks;
 
   bool takes(const CellFace& face) const { return !(face.both_cells() & cells).empty(); }
 };

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "input/watercourse.hpp"
@@ -246,7 +248,44 @@ Finding dam_of_rain_at(const Problem& problem, const Finding& end) {
   return worst_dam_of(problem, spill, {pond.level}, pond);
 }
 
+// It may, unless walls stop it, or it would have to rise well above another way out. `to_sea` has
+// some cells of the courses that may, so that a wide sea is searched only once.
+bool may_reach_open_edge(const Problem& problem, const Finding& source, std::set<Finding>& to_sea) {
+  constexpr double kRiseAboveExit = 2;  // m
+  constexpr std::size_t kCellsForAMark = 64;
+  Spill spill(problem, source);
+  std::vector<Finding> marks;
+  double highest = Finding::kNothing;
+  for (std::size_t count = 0; count < kMostCourseCells; ++count) {
+    const Finding cell = spill.next();
+    if (cell.value >= highest) return false;
+    const auto is_open_there = [&](const Level& level) {
+      return level.is_open && cells_on(*level.edge, problem.grid()).contains(cell.row, cell.column);
+    };
+    if (to_sea.contains(cell) || std::ranges::any_of(problem.levels, is_open_there)) break;
+    if (spill.exit_at(cell) == Spill::Exit::kOutlet || spill.exit_at(cell) == Spill::Exit::kHeld)
+      highest = std::min(highest, cell.value + kRiseAboveExit);
+    if (count % kCellsForAMark == 0) marks.push_back(cell);
+  }
+  to_sea.insert(marks.begin(), marks.end());
+  return true;
+}
+
 }  // namespace
+
+std::function<std::vector<std::size_t>()> inflows_to_open_edges(const Problem& problem) {
+  if (problem.inflows.empty() || std::ranges::none_of(problem.levels, &Level::is_open)) return {};
+  const auto follow = [problem] {
+    std::vector<std::size_t> numbers;
+    std::set<Finding> to_sea;
+    for (std::size_t number = 0; number < problem.inflows.size(); ++number) {
+      if (may_reach_open_edge(problem, lowest_of(problem, problem.inflows[number].cells), to_sea))
+        numbers.push_back(number);
+    }
+    return numbers;
+  };
+  return [once = std::async(std::launch::deferred, follow).share()] { return once.get(); };
+}
 
 Finding worst_dam_below_sources(const Problem& problem, const Window& cells) {
   Finding worst;

@@ -15,6 +15,9 @@ Finding worst_dam_below_sources(const Problem& problem, const Window& cells);
 // the outflows name whole edges alone: those count only where water is followed to them.
 Finding lowest_valley_on_rim(const Problem& problem, const Window& cells);
 
+// As Problem has it.
+std::function<std::vector<std::size_t>()> inflows_to_open_edges(const Problem& problem);
+
 // The height of a cell's water at the start, or of its ground if it is dry.
 double initial_surface(const Problem& problem, const Finding& cell);
 

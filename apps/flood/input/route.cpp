@@ -4,6 +4,7 @@
 
 #include "input/places.hpp"
 #include "input/refuse.hpp"
+#include "input/terrain_dikes.hpp"
 
 namespace flood {
 namespace {
@@ -45,10 +46,20 @@ Route::Route(const Section& section, const Terrain& terrain, const Problem& prob
 Pipe Route::pipe(double width, std::variant<Pump, Culvert> kind) const {
   Pipe pipe{.kind = std::move(kind)};
   const auto count = static_cast<int>(std::max(width / problem_.cell_size + 0.25, 1.0));
+  const double half = 0.5 * (count - 1);
+  // On either side of each end, strands move closer together rather than cross a dike.
+  const auto room_at = [&](const GridPoint& end) {
+    return std::array{share_before_dike({end, beside(end, -half)}, problem_),
+                      share_before_dike({end, beside(end, half)}, problem_)};
+  };
+  const auto from_room = room_at(from_);
+  const auto to_room = room_at(to_);
   for (int strand = 0; strand < count; ++strand) {
-    const GridPoint from = beside(from_, strand - 0.5 * (count - 1));
-    const GridPoint to = beside(to_, strand - 0.5 * (count - 1));
-    pipe.strands.push_back({end_at(from, from_), end_at(to, to_)});
+    const double aside = strand - half;
+    pipe.strands.push_back({end_at(beside(from_, aside * from_room[aside > 0]), from_),
+                            end_at(beside(to_, aside * to_room[aside > 0]), to_)});
+    const GridPoint from = beside(from_, aside);
+    const GridPoint to = beside(to_, aside);
     pipe.strands_of_0_4.push_back({end_at(from, from), end_at(to, to)});
   }
   return pipe;

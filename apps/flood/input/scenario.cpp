@@ -15,6 +15,7 @@
 #include "input/rain_cube.hpp"
 #include "input/rating_file.hpp"
 #include "input/refuse.hpp"
+#include "input/river_ends.hpp"
 #include "input/settings.hpp"
 #include "input/state_file.hpp"
 #include "input/statements.hpp"
@@ -60,6 +61,7 @@ class Reader {
     if (!terrain_) return std::move(scenario_);
     problem_.records.peak_height = problem_.records.greatest_level &&
                                    (!problem_.breaches.empty() || problem_.earlier.greatest_depth);
+    if (!mistakes_.any()) problem_.inflows_to_open_edges = inflows_to_open_edges(problem_);
     if (!mistakes_.any() && top_.has("initial_state"))
       attempt([&] { finish_initial_state(top_, terrain(), scenario_); });
     if (!mistakes_.any()) problem_.requirements = outflow_requirements(scenario_, outflow_places_);

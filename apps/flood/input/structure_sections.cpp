@@ -11,6 +11,7 @@
 #include "input/places.hpp"
 #include "input/refuse.hpp"
 #include "input/route.hpp"
+#include "input/terrain_dikes.hpp"
 
 namespace flood {
 namespace {
@@ -306,6 +307,7 @@ Breach read_breach(const Section& section, const Section& top, const Terrain& te
                 .duration = section.number("duration"),
                 .bottom = level_at(section, "bottom", terrain)};
   breach.box = box_on_crests(breach, box_corners(section, terrain), problem);
+  breach.flanks = flanks_in_terrain(breach, problem);
   if (breach.duration < 0)
     refuse(section.place("duration"), "duration is the seconds that it takes to open, or 0");
   if (section.has("level")) {

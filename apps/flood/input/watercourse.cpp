@@ -9,7 +9,6 @@ namespace flood {
 namespace {
 
 constexpr Index kTileSide = 64;
-constexpr std::size_t kMostCells = 1 << 20;  // which take a few tenths of a second
 
 template <class Action>
 void for_each_way_out(const Problem& problem, const Window& cells, Action action) {
@@ -29,7 +28,7 @@ void for_each_way_out(const Problem& problem, const Window& cells, Action action
     for (const auto& [from, to] : pipe.strands) {
       if (std::holds_alternative<Pump>(pipe.kind) && cells.contains(from.row, from.column))
         action(Finding{values_of(problem.bed, from.cell())[0], from.row, from.column},
-               Spill::Exit::kOutlet);
+               Spill::Exit::kPump);
     }
   }
 }
@@ -117,8 +116,9 @@ Course course_of(Spill& spill) {
   // An outlet does not take the water that runs away from it, so the course goes on while it falls.
   for (Finding cell = spill.next(); cell.value < level + kHarmlessRise; cell = spill.next()) {
     course.push_back(cell);
-    const bool ends = spill.exit_at(cell) == Spill::Exit::kHeld || course.size() == kMostCells;
-    if ((ends || spill.exit_at(cell) == Spill::Exit::kOutlet) && cell.value < level) {
+    const bool ends =
+        spill.exit_at(cell) == Spill::Exit::kHeld || course.size() == kMostCourseCells;
+    if ((ends || spill.exit_at(cell) != Spill::Exit::kNone) && cell.value < level) {
       level = cell.value;
       before_exit = course.size();
     }
@@ -133,7 +133,7 @@ Course course_of(Spill& spill) {
     ponds.back().cells.push_back(course[at]);
   }
   for (Pond& pond : ponds) std::ranges::sort(pond.cells, std::less());
-  return {ponds, course.size() == kMostCells};
+  return {ponds, course.size() == kMostCourseCells};
 }
 
 Finding lowest_way_out(const Problem& problem, const Window& cells) {

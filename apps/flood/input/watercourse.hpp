@@ -12,11 +12,13 @@ namespace flood {
 // A river may have to rise so far to leave. Surveys are no more exact.
 inline constexpr double kHarmlessRise = 0.1;  // m
 
+inline constexpr std::size_t kMostCourseCells = 1 << 20;  // which take a few tenths of a second
+
 // Water that spreads from a cell, always to the lowest one on its shore, also through culverts and
 // breaches. It reads only the terrain that it comes near. Each cell is a Finding of its height.
 class Spill {
  public:
-  enum class Exit : char { kNone, kOutlet, kHeld };
+  enum class Exit : char { kNone, kOutlet, kPump, kHeld };
 
   // With a `side` above 1, a power of two, it takes squares of so many cells each way for their
   // lowest. So it gets further, and finds no pond higher than it is.

@@ -10,6 +10,7 @@ inline constexpr std::uint64_t kMarkOfLaterJobs = 2;
 
 inline void declare_as_0_4(Problem& problem) {
   problem.records.peak_height = false;
+  problem.inflows_to_open_edges = nullptr;
   for (Pipe& pipe : problem.pipes) pipe.strands = pipe.strands_of_0_4;
 }
 

@@ -1,0 +1,138 @@
+#include "input/terrain_dikes.hpp"
+
+#include <cmath>
+
+#include "core/stairs.hpp"
+#include "input/watercourse.hpp"
+
+namespace flood {
+namespace {
+
+constexpr float kLowestDike = 0.3F;  // m above the ground on both its sides
+
+// Walls beyond the grid.
+class Heights {
+ public:
+  Heights(const Problem& problem, const Window& cells)
+      : cells_(cells & problem.grid()), values_(values_of(problem.bed, cells_)) {}
+
+  float at(Index row, Index column) const {
+    return cells_.contains(row, column)
+               ? *Plane<const float>{values_.data(), cells_}.at(row, column)
+               : kWall;
+  }
+
+ private:
+  Window cells_;
+  std::vector<float> values_;
+};
+
+// Of the gap in the breach's outermost cells on a side, in cells.
+double drawn_length(const Breach& breach, Edge side) {
+  const bool is_row = rows_toward(side) != 0;
+  const auto axis = is_row ? &GridPoint::row : &GridPoint::column;
+  const auto first = static_cast<double>(is_row ? breach.cells.top : breach.cells.left);
+  const auto end = static_cast<double>(is_row ? breach.cells.bottom : breach.cells.right);
+  const double from = (*breach.box)[0].*axis;
+  const double to = (*breach.box)[1].*axis;
+  if (end - first == 1) return to - from;
+  return side == Edge::kNorth || side == Edge::kWest ? first + 1 - from : to - (end - 1);
+}
+
+// If those cells cross a dike, one of their faces is enough to narrow the gap. To widen it takes
+// all that are on the dike.
+void add_flank(const Breach& breach, Edge side, const Problem& problem,
+               std::vector<Crest>& flanks) {
+  constexpr float kTolerance = 0.01F;
+  const auto length = static_cast<float>(drawn_length(breach, side));
+  if (std::abs(length - 1) < kTolerance) return;
+  const Window cells = cells_on(side, breach.cells);
+  const Heights bed(problem, cells.grown(1));
+  const bool is_south = rows_toward(side) == 0;
+  std::vector<Crest> faces;
+  for_each_cell(cells | cells.shifted(is_south ? -1 : 0, is_south ? 0 : -1), [&](Index row,
+                                                                                 Index column) {
+    const CellFace face{row, column, is_south};
+    faces.push_back(
+        {face, std::max(bed.at(row, column), bed.at(face.next_row(), face.next_column())), length});
+  });
+  const CellFace first = faces.front().face;
+  const CellFace last = faces.back().face;
+  const float foot =
+      std::max(bed.at(first.row, first.column), bed.at(last.next_row(), last.next_column()));
+  const auto is_dike = [&](float height) {
+    return height > std::max(foot + kLowestDike, breach.bottom) && height < kWall;
+  };
+  std::erase_if(faces, [&](const Crest& one) { return !is_dike(one.height); });
+  if (faces.empty()) return;
+  bool goes_on = false;
+  for_each_cell(cells.shifted(rows_toward(side), columns_toward(side)),
+                [&](Index row, Index column) { goes_on |= is_dike(bed.at(row, column)); });
+  if (length < 1) {
+    flanks.push_back(std::ranges::max(faces, {}, &Crest::height));
+    // The rest of each cell still stands, or at an angle the water would go round that face.
+    for_each_cell(cells, [&](Index row, Index column) {
+      for (const Index way : {-1, 1}) {
+        const Index y = is_south ? row : row + way;
+        const Index x = is_south ? column + way : column;
+        if (is_dike(bed.at(row, column)) && !breach.cells.contains(y, x) &&
+            bed.at(y, x) < bed.at(row, column))
+          flanks.push_back(
+              {{std::min(row, y), std::min(column, x), !is_south}, bed.at(row, column), 0});
+      }
+    });
+  } else if (goes_on) {
+    flanks.insert(flanks.end(), faces.begin(), faces.end());
+  }
+}
+
+Window cell_under(const GridPoint& point) {
+  return Window{0, 0, 1, 1}.shifted(static_cast<Index>(std::floor(point.row)),
+                                    static_cast<Index>(std::floor(point.column)));
+}
+
+}  // namespace
+
+std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& problem) {
+  const auto is_cut = [&](const Levee& levee) {
+    return std::ranges::any_of(levee.crests,
+                               [&](const Crest& one) { return breach.takes(one.face); });
+  };
+  std::vector<Crest> flanks;
+  if (std::ranges::any_of(problem.levees, is_cut)) return flanks;
+  add_flank(breach, Edge::kNorth, problem, flanks);
+  add_flank(breach, Edge::kWest, problem, flanks);
+  if (breach.cells.rows() > 1) add_flank(breach, Edge::kSouth, problem, flanks);
+  if (breach.cells.columns() > 1) add_flank(breach, Edge::kEast, problem, flanks);
+  return flanks;
+}
+
+// A way may end on a dike's top, so the search for its far side goes further.
+double share_before_dike(const Segment& way, const Problem& problem) {
+  constexpr double kCellsBeyond = 8;
+  constexpr double kSamplesInACell = 4;
+  const double length = std::sqrt(dot(way, way));
+  if (length == 0) return 1;
+  const auto samples = static_cast<int>((2 * length + kCellsBeyond) * kSamplesInACell);
+  const auto share_at = [&](auto sample) {
+    return static_cast<double>(sample) / kSamplesInACell / length;
+  };
+  Window last = cell_under(way[0]);
+  const Heights bed(problem, last | cell_under(point_on(way, share_at(samples))));
+  std::vector highest{bed.at(last.top, last.left)};  // up to each sample
+  for (int sample = 1; sample <= samples; ++sample) {
+    const Window cell = cell_under(point_on(way, share_at(sample)));
+    const float height = bed.at(cell.top, cell.left);
+    // No water passes between two cells that touch at a corner.
+    const float corner = std::min(bed.at(last.top, cell.left), bed.at(cell.top, last.left));
+    const float top = highest.emplace_back(std::max({highest.back(), height, corner}));
+    if (top - kLowestDike > std::max(highest[0], height))
+      return std::min(
+          share_at(std::ranges::lower_bound(highest, top - kLowestDike) - highest.begin() - 1),
+          1.0);
+    last = cell;
+  }
+  return 1;
+}
+
+}  // namespace flood

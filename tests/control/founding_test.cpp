@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/discovery/greeter.hpp"
 #include "fleet.hpp"
 #include "model/errors.hpp"
 #include "protocol/messages/keys.hpp"
@@ -123,6 +124,48 @@ TEST_F(Founding, AnEndingRunTrapsNobodyAndCannotTouchTheNext) {
   loop_.run_for(1s);
   EXPECT_FALSE(answered);
   EXPECT_TRUE(list(0, "").empty());
+}
+
+TEST_F(Founding, AHostThatHasHeardOneAgentEndAloneJoinsTheRunThatGoesOn) {
+  start({0, 1, 2, 3});
+  agents_[3].control->close_to_newcomers();
+  step(0);
+  ControlOptions late = options(4);
+  late.join = {address(3)};
+  launch(4, late);
+  await("the hearsay", [&] { return agents_[4].waiting.ends_with("is still ending a run"); });
+  crash(3);
+  start({3});
+  step(4);
+}
+
+TEST_F(Founding, AFounderThatHasGivenUpJoinsTheStoreThatCameToLifeAfterAll) {
+  // In place of two slow founders, a host shows their proposal until the third has dropped it.
+  start({0, 1});
+  ControlOptions third = options(3);
+  third.join = {address(2), address(3), address(4), address(5)};
+  const Greeting slow{
+      .address = address(2),
+      .phase = Phase::kWilling,
+      .proposal = Proposal{agents_[0].control->store(), {third.self.id}, {address(4)}}};
+  {
+    asio::io_context its_loop;
+    HttpClient its_http(its_loop, identity());
+    bool has_signed = false, has_given_up = false;
+    const Greeter greeter(its_http, listen_on(its_loop, address(2), Service::kGreeter), identity(),
+                          slow, [&](const Greeting& caller) {
+                            if (caller.machine != third.self.id) return;
+                            has_given_up = has_signed && !caller.proposal;
+                            has_signed |= caller.proposal.has_value();
+                          });
+    launch(3, third);
+    await("it to give up", [&] {
+      its_loop.poll();
+      return has_given_up;
+    });
+  }
+  start({2});
+  step(3);
 }
 
 class Elders : public Fleet {

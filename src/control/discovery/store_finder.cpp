@@ -40,6 +40,10 @@ constexpr Duration kJoinHostsLimit = 1s;
 // An earlier job with its own key may still be leaving those ports.
 constexpr Duration kStrangerLimit = 2s;
 
+// Time enough to found another store. One that is still heard of after that may well be live: an
+// agent can end alone, and a founding can succeed without one of its founders.
+constexpr Duration kDoubtLimit = 10s;
+
 std::size_t majority_of(const std::vector<std::string>& hosts) { return hosts.size() / 2 + 1; }
 
 // The one that is likely to become this envoy's keeper too.
@@ -81,7 +85,7 @@ StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Gre
       has_archive_(options.has_archive),
       listen_first_(options.is_first_run ? Duration() : kListenFirst),
       handlers_(std::move(handlers)),
-      shunned_(options.ended_stores),
+      ended_(options.ended_stores),
       next_report_(loop_),
       next_choice_(loop_) {
   if (may_found || options.block.empty()) ask_council();
@@ -119,10 +123,10 @@ Duration StoreFinder::pause(const std::string& address) const {
 void StoreFinder::reconsider() {
   for (const Greeting* greeting : greetings()) {
     if (greeting->phase == Phase::kClosed && greeting->location) {
-      shunned_.insert(greeting->location->store);
+      doubted_[greeting->location->store] = now();
     }
   }
-  if (own_.proposal && shunned_.contains(own_.proposal->store)) abandon_proposal();
+  if (own_.proposal && !may_sign_for(own_.proposal->store)) abandon_proposal();
   if (const auto live = live_run()) return follow(*live);
   choose_council();
   if (!has_asked_council_) return handlers_.try_store(std::nullopt);
@@ -217,7 +221,7 @@ void StoreFinder::sign_if_named(std::optional<StoreId> only) {
   for (const Greeting* host : greetings()) {
     const auto& proposal = host->proposal;
     if (proposal && proposal->store == only.value_or(proposal->store) &&
-        !shunned_.contains(proposal->store) &&
+        may_sign_for(proposal->store) &&
         std::ranges::count(proposal->signatories, own_.machine) > 0) {
       return sign(*proposal);
     }
@@ -260,7 +264,7 @@ void StoreFinder::found() {
 
 // If the store did come to life, it sees this as one member's crash.
 void StoreFinder::abandon_proposal() {
-  shunned_.insert(own_.proposal->store);
+  doubted_[own_.proposal->store] = now();
   own_.proposal.reset();
   founded_ = false;
   keeper_.stop();
@@ -337,11 +341,21 @@ std::vector<const Greeting*> StoreFinder::greetings_of(
   return hosts;
 }
 
+bool StoreFinder::may_sign_for(StoreId store) const {
+  return !ended_.contains(store) && !doubted_.contains(store);
+}
+
+bool StoreFinder::may_be_live(StoreId store) const {
+  const auto doubt = doubted_.find(store);
+  return !ended_.contains(store) &&
+         (doubt == doubted_.end() || now() > doubt->second + kDoubtLimit);
+}
+
 std::optional<Location> StoreFinder::live_run() const {
   std::optional<Location> newest;
   for (const Greeting* greeting : greetings()) {
     const auto& location = greeting->location;
-    if (!location || shunned_.contains(location->store)) continue;
+    if (!location || !may_be_live(location->store)) continue;
     if (!newest || location->keeper_list.version > newest->keeper_list.version) newest = location;
   }
   return newest;

@@ -66,6 +66,8 @@ class StoreFinder {
   std::vector<const Greeting*> greetings_of(const std::vector<std::string>& addresses) const;
   const std::vector<std::string>& council() const;
   std::size_t quorum() const;  // of the council, which it takes to found a store
+  bool may_sign_for(StoreId store) const;
+  bool may_be_live(StoreId store) const;
   std::optional<Location> live_run() const;
 
   HttpClient& http_;
@@ -79,7 +81,8 @@ class StoreFinder {
   Duration listen_first_;
   Handlers handlers_;
   std::map<std::string, Contact> contacts_;
-  std::set<StoreId> shunned_;  // ending, or never came to life
+  std::set<StoreId> ended_;
+  std::map<StoreId, Time> doubted_;  // when each last seemed to be ending, or never to come to life
   Time started_ = now();
   std::optional<Time> short_since_ = started_;  // of join hosts
   std::optional<Time> majority_since_;

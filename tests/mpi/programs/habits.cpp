@@ -58,6 +58,7 @@ void a_command_takes_the_log() {
 }
 
 void two_spellings() {
+  if (rank != 0) return;
   struct stat one = {}, other = {};
   char folder[4096];
   stat("input", &one);

@@ -219,6 +219,7 @@ class Job:
 
         def sweep() -> bool:
             alive = self.processes()
+            signal_processes(alive, signal.SIGSTOP)  # so that none sees another die
             signal_processes(alive, signal.SIGKILL)
             dying.extend(alive)
             return not alive and all(map(has_exited, dying))

@@ -2,13 +2,12 @@
 
 import re
 import shutil
-import signal
 
 import pytest
 import zarr
 
 from cli.halting import interrupt_twice, slow_disks
-from local_cluster import run, signal_processes, wait_until
+from local_cluster import run, wait_until
 from scripted import PYTHON_ENV, script
 
 # No two executions observe the same. The program stands at each step N that has a file `gate-N`.
@@ -148,7 +147,6 @@ def cut_at(dice, gate):
     wait_until(lambda: f"\n{gate - 1} " in job.stdout, "lines")
     disks = [job.directory / f"m{number}" for number in range(6)]
     wait_until(lambda: min(map(last_line_on, disks)) >= gate, "the mark")
-    signal_processes(job.processes(), signal.SIGSTOP)  # so that none sees another die
     job.kill()
     return job
 

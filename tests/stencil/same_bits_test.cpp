@@ -471,7 +471,7 @@ INSTANTIATE_TEST_SUITE_P(Periodic, ManyLegs, seeds_from(kFirstPeriodicSeed, 4));
 
 // Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
 // over 10 steps, which would take a second.
-TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
+void run_past_a_paused_neighbour(bool settles) {
   std::atomic<bool> has_run_on = false;
   const auto hub = run_and_replay("2x1", [&](Job& job) {
     Stencil<2> grid(job, "grid", {200, 100}, 1, {.cell_time = std::chrono::microseconds(10)});
@@ -483,9 +483,11 @@ TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
       if (slice.step() == 10 && !has_run_on.exchange(true)) has_run_on.notify_all();
       slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
     };
-    rules.settle_before = [](const Step& step, Index end) {
-      EXPECT_LE(end, 10 * (step.number() + 1));
-    };
+    if (settles) {
+      rules.settle_before = [](const Step& step, Index end) {
+        EXPECT_LE(end, 10 * (step.number() + 1));
+      };
+    }
     grid.advance(30, rules);
     for (const Step& step : job.once()) {
       const Slice<2> own = grid.own(step);
@@ -498,6 +500,9 @@ TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) {
   EXPECT_EQ(hub->lines, std::vector<std::string>{"600000"});
   EXPECT_GE(index(hub->workers[0].saves.back().position[kJobLevel].superstep), 4);
 }
+
+TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) { run_past_a_paused_neighbour(false); }
+TEST(RunningAhead, DoesSoWithRulesThatSettleToo) { run_past_a_paused_neighbour(true); }
 
 class OtherSeats : public SameBits {};
 

@@ -211,11 +211,16 @@ class Schedule : Observer {
   // of every seat.
   using NewestFiles = std::map<std::pair<std::size_t, Seat>, std::uint64_t>;
   NewestFiles newest_files_on(const std::vector<Host*>& hosts) const {
+    Superstep job_save{};
+    for (const Host& host : world_.hosts) {
+      if (host.disk.record && host.disk.record->job == job_)
+        job_save = std::max(job_save, host.disk.record->job_save);
+    }
     NewestFiles newest;
     for (const Host* host : hosts) {
       for (const Disk::File& held : host->disk.files) {
         const SaveFile& file = held.name;
-        if (file.job != job_) continue;
+        if (file.job != job_ || job_superstep(file.save) < job_save) continue;
         std::uint64_t& order = newest[{file.seat_count, file.seat}];
         order = std::max(order, ordinal(file.save));
       }

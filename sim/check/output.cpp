@@ -19,6 +19,8 @@ bool begins_by_the_origins(const CauseLog& log, const Plan& plan) {
   });
 }
 
+NamedEntry reach_of(const CauseLog& log) { return {log.run, log.extent().mark().value}; }
+
 }  // namespace
 
 OutputCheck::OutputCheck(World& world, const Ledger& ledger,
@@ -95,25 +97,36 @@ bool OutputCheck::knows_of(const Shown& shown) const {
   });
 }
 
-// Whether a record here says that output may rest on a longer log than any that is here. Nobody can
-// then tell that a shorter one has the causes of all that was in fact shown.
+// Whether a record here says that output may rest on a longer log than any that is here, and such a
+// log was really written. Nobody can then tell that a shorter one has the causes of all that was in
+// fact shown. A spare may have come too late for the plan, so its log counts only with its mark.
 bool OutputCheck::lacks_marked_causes(const Plan& plan) const {
-  NamedEntry mark;
-  NamedEntry longest;
-  const auto look_at = [&](const Disk& disk, bool is_seated) {
-    if (disk.record && disk.record->job == plan.job &&
-        disk.record->entries.contains(kShownCausesEntry))
-      mark = std::max(mark, disk.record->entries.at(kShownCausesEntry));
+  const auto longest_on = [&](const Disk& disk) {
+    NamedEntry longest;
     for (const CauseLog& log : disk.causes) {
-      if (is_seated && log.job == plan.job && begins_by_the_origins(log, plan))
-        longest = std::max(longest, {log.run, log.extent().mark().value});
+      if (log.job == plan.job && begins_by_the_origins(log, plan))
+        longest = std::max(longest, reach_of(log));
     }
+    return longest;
   };
+  const bool has_archive = world_.archive && world_.archive->record;
+  NamedEntry at_hand = has_archive ? longest_on(*world_.archive) : NamedEntry();
   for (const Host& host : world_.hosts) {
-    if (host.agent) look_at(host.disk, ledger_.pod_of(*host.agent).has_value());
+    if (host.agent && ledger_.pod_of(*host.agent))
+      at_hand = std::max(at_hand, longest_on(host.disk));
   }
-  if (world_.archive && world_.archive->record) look_at(*world_.archive, true);
-  return longest < mark;
+  const auto marks_more = [&](const Disk& disk) {
+    const std::optional<DiskRecord>& record = disk.record;
+    if (!record || record->job != plan.job || !record->needs_causes ||
+        !plan.link.descends_from(record->run) || !record->entries.contains(kShownCausesEntry))
+      return false;
+    const NamedEntry& mark = record->entries.at(kShownCausesEntry);
+    return std::max(at_hand, longest_on(disk)) < mark && longest_written_.contains(plan.job) &&
+           mark <= longest_written_.at(plan.job);
+  };
+  return (has_archive && marks_more(*world_.archive)) ||
+         std::ranges::any_of(world_.hosts,
+                             [&](const Host& host) { return host.agent && marks_more(host.disk); });
 }
 
 // A spare may have come after the plan was drawn up. But a plan that knows of the lines and lets
@@ -173,7 +186,11 @@ void OutputCheck::follow_resume(const Plan& plan) {
   }
 }
 
-void OutputCheck::on_input(Agent&, Input& input) {
+void OutputCheck::on_input(Agent& agent, Input& input) {
+  if (std::holds_alternative<input::CausesWritten>(input)) {
+    for (const CauseLog& log : agent.host().disk.causes)
+      longest_written_[log.job] = std::max(longest_written_[log.job], reach_of(log));
+  }
   const auto* said = std::get_if<input::WorkerSaid>(&input);
   if (const auto* observed = said ? std::get_if<from_worker::Observed>(&said->message) : nullptr;
       observed != nullptr && !observed->is_derived) {

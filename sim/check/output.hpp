@@ -52,6 +52,7 @@ class OutputCheck : public Observer {
   JobId job_{};
   std::optional<Round> first_observed_;  // in this run: the job round that had been sent by then
   std::map<JobId, Shown> shown_;
+  std::map<JobId, NamedEntry> longest_written_;  // of the cause logs
   Round replayed_{};                   // this run must observe nothing afresh before that round
   std::map<Superstep, Round> passed_;  // at each line of this run
 

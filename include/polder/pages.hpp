@@ -15,6 +15,9 @@ void keep_pages_in_saves(Worker& worker, std::function<std::vector<Bytes>()> lis
 // must be mapped, writable and zero.
 void load_saved_pages(Worker& worker);
 
+// As from_worker::Unprinted.
+void tell_of_unprinted(Worker& worker, std::string_view text, bool is_all);
+
 // What the next `observe` will hand back. None if it will look afresh.
 std::optional<std::vector<std::byte>> next_observed(Worker& worker);
 // The last value that this worker has yet to be handed back.

@@ -534,6 +534,7 @@ void Driver::perform(effect::Exit effect) {
   }
   has_news_ = true;
   workers_.stop_all();
+  if (ending_ && ending_->outcome == Outcome::kFailed) workers_.show_unprinted();
   if (results_) results_->close(ending_);
   if (ending_ && ending_->outcome == Outcome::kFinished) inputs_.note_finish();
   once_printed_ = std::move(effect.once_printed);

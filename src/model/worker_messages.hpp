@@ -171,6 +171,13 @@ struct Hint {
   POLDER_FIELDS(text)
 };
 
+// Output that waits in the worker for a boundary of the job. The agent shows it if the job fails.
+struct Unprinted {
+  std::string text;
+  bool is_all = false;  // or else it follows the last
+  POLDER_FIELDS(text, is_all)
+};
+
 // The program is wrong, so running it again would not help. The job fails with this message.
 struct Fail {
   std::string message;
@@ -279,7 +286,7 @@ using FromWorker =
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
                  from_worker::Footprint, from_worker::Observed, from_worker::Reveal,
                  from_worker::Addendum, from_worker::AwaitCauses, from_worker::SawSeats,
-                 from_worker::HasStencil>;
+                 from_worker::HasStencil, from_worker::Unprinted>;
 using ToWorker =
     std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt,
                  to_worker::RoomToSave, to_worker::Demand, to_worker::CausesSynced>;

@@ -130,7 +130,8 @@ class PodMember {
   PodSummaries pod_summaries_{context_, pod_};
   std::map<Seat, SeatWorkers> workers_by_seat_;
   Causes causes_{context_, pod_, observations_, workers_by_seat_};
-  Triage triage_{context_, pod_};
+  Triage triage_{context_, pod_,
+                 [this](Rank rank, const std::string& what) { hold(rank, {what}); }};
   HangWatch hang_watch_{
       context_, triage_, {workers_by_seat_, reads_, read_server_, causes_, pod_summaries_}};
   std::optional<Term> term_;

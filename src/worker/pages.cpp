@@ -18,6 +18,11 @@ std::optional<std::vector<std::byte>> next_observed(Worker& worker) {
   return own.observer_.next(own.boundaries_.position());
 }
 
+void tell_of_unprinted(Worker& worker, std::string_view text, bool is_all) {
+  dynamic_cast<worker::Worker&>(worker).agent_.send(
+      from_worker::Unprinted{std::string(text), is_all});
+}
+
 std::optional<std::vector<std::byte>> last_observed(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).observer_.last();
 }

@@ -1,5 +1,7 @@
 """Rarely used calls, and orders of calls."""
 
+import re
+
 import pytest
 
 from local_cluster import run, wait_until
@@ -42,6 +44,14 @@ def test_no_job_save_moves_a_message(start_job, corners):
     command = f"--shape 2x3 --local 6 {CALM}", corners, "hint_between_pods"
     fast, slow = start_job(*command).finish(), start_job(*command, env={"DAWDLES": "1"}).finish()
     assert int(fast.stdout) == int(slow.stdout)
+
+
+@pytest.mark.parametrize("shape", ["2x3", "6"])
+def test_a_crash_of_the_program_loses_no_line_of_another_rank(start_job, corners, shape):
+    job = start_job(f"--shape {shape} --local 6 {CALM}", corners, "crashes_beside_a_printer")
+    result = job.finish()
+    shown = re.findall(r"line (\d+)$", result.stdout + result.stderr, re.MULTILINE)
+    assert (result.status, list(map(int, shown))) == (1, list(range(1, 41)))
 
 
 @pytest.mark.xfail(strict=True, reason="a pod's loop ends by a count")

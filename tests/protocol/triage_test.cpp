@@ -48,7 +48,9 @@ class SickMachine : public testing::Test {
   }
 
   Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(4), Time{}, heap()};
-  Triage triage_{context_, Pod{1}};
+  Triage triage_{context_, Pod{1}, [this](Rank, const std::string& what) {
+                   context_.conclude(Outcome::kFailed, what);
+                 }};
 };
 
 TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathInAShortTime) {

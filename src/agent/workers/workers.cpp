@@ -5,6 +5,7 @@
 
 #include <asio/post.hpp>
 #include <csignal>
+#include <sstream>
 #include <utility>
 
 #include "model/environment.hpp"
@@ -78,6 +79,7 @@ const Table* Workers::table_of(Rank rank) const {
 
 void Workers::start(Rank rank, std::map<std::string, std::string> variables) {
   stop(rank);
+  std::erase_if(unprinted_, [&](const auto& one) { return !running_.contains(one.first); });
   variables.insert(environment_.begin(), environment_.end());
   running_[rank].environment = std::move(variables);
   try {
@@ -168,6 +170,14 @@ void Workers::stop_all() {
   while (!running_.empty()) stop(running_.begin()->first);
 }
 
+void Workers::show_unprinted() {
+  for (const auto& [rank, text] : std::exchange(unprinted_, {})) {
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);)
+      reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
+  }
+}
+
 void Workers::tell(Rank rank, ToWorker message) {
   const auto found = running_.find(rank);
   if (found == running_.end()) return;
@@ -254,6 +264,10 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
   } else if (evidence_recorder_ && std::holds_alternative<from_worker::Footprint>(message)) {
     evidence_recorder_->examine(rank, message);
     return;
+  } else if (const auto* unprinted = std::get_if<from_worker::Unprinted>(&message)) {
+    if (unprinted->is_all) unprinted_.erase(rank);
+    unprinted_[rank] += unprinted->text;
+    return;
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     if (hints_.size() < kMaxHints) hints_.insert(hint->text);
     return;
@@ -292,6 +306,7 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   }
   if (output_recorder_) output_recorder_->note_exit(rank);
   if (worker.table) worker.table->agent_side().dismiss(rank);
+  if (!killed) unprinted_.erase(rank);  // it has shown that itself
   stop(rank);
   on_input_(std::move(ended));
 }

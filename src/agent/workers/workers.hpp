@@ -28,6 +28,7 @@ class Workers {
   void start(Rank rank, std::map<std::string, std::string> variables);  // that it alone gets
   void stop(Rank rank);
   void stop_all();
+  void show_unprinted();  // when the job has failed
   void tell(Rank rank, ToWorker message);
   const Table* table_of(Rank rank) const;  // or null
 
@@ -107,6 +108,7 @@ class Workers {
   bool is_launching_ = false;
   std::map<Rank, TimeSpent> spent_by_ended_;
   std::set<std::string> hints_;
+  std::map<Rank, std::string> unprinted_;  // also of those that were stopped
   std::optional<Milestone> first_;
   std::deque<Milestone> recent_;  // some, from the middle of the time since the first on
   Milestone furthest_;

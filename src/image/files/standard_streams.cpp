@@ -6,6 +6,7 @@
 #include "model/open_line.hpp"
 #include "model/standard_input.hpp"
 #include "os/files/standard_input.hpp"
+#include "polder/pages.hpp"
 
 namespace polder::image {
 namespace {
@@ -13,6 +14,11 @@ namespace {
 constexpr std::size_t kMuchOutputBytes = std::size_t{1} << 20;
 
 void write_to_error(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
+
+std::size_t size_before_open_end(std::string_view output) {
+  const std::string end = std::string(kOpenEnd) + '\n';
+  return output.size() - (output.ends_with(end) ? end.size() : 0);
+}
 
 std::string whole_input() try {
   if (std::getenv(kInputFileVariable) == nullptr) {  // the program runs by itself
@@ -38,7 +44,17 @@ std::string StandardStreams::read_input() {
   return rank_ == 0 ? log_.get(ObservedLog::Topic::kFileContent, whole_input) : "";
 }
 
-void StandardStreams::write_output(std::string_view text) { output_ += text; }
+void StandardStreams::write_output(std::string_view text) {
+  output_ += text;
+  told_bytes_ += text.size();
+  core::tell_of_unprinted(worker_, text, false);
+}
+
+void StandardStreams::begin_superstep() {
+  const std::string_view rest = std::string_view(output_).substr(0, size_before_open_end(output_));
+  if (std::exchange(told_bytes_, rest.size()) != rest.size())
+    core::tell_of_unprinted(worker_, rest, true);
+}
 
 void StandardStreams::write_error(std::string_view text) {
   log_.get(ObservedLog::Topic::kErrorOutput, [&] { return write_to_error(text), true; });
@@ -63,8 +79,7 @@ void StandardStreams::end_output() {
 }
 
 void StandardStreams::spill() {
-  if (const std::size_t end = output_.rfind(kOpenEnd); end != std::string::npos)
-    output_.erase(end, kOpenEnd.size());
+  output_.resize(size_before_open_end(output_));
   end_last_line();
   write_to_error(std::exchange(output_, {}));
 }

@@ -58,7 +58,7 @@ class Host {
   CodeFiles code_;
   Threads threads_;
   ObservedLog log_{worker_};
-  StandardStreams streams_{log_, job_.rank()};
+  StandardStreams streams_{worker_, log_, job_.rank()};
   Notebooks books_{job_, [this] { return Moment{worker_.saves().superstep, rounds_.of_pod()}; }};
   FileSystem disk_{log_, memory_, books_};
   MappedFiles mapped_{memory_, disk_, log_};

@@ -48,7 +48,7 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
       describe(ended.rank, position,
                ended.success ? "left early: it exited before the job's last boundary" : ended.how);
   if (symptom == Symptom::kDeath && (ended.success || !context_.settings.protect))
-    return context_.conclude(Outcome::kFailed, what);
+    return fail_(ended.rank, what);
   if (!context_.settings.protect)
     return context_.conclude(Outcome::kHalted, what + ", and protection is off");
 
@@ -56,7 +56,8 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
   const std::uint64_t place = place_of(position);
   const std::size_t here = casualty_so_far(symptom, place).times[context_.self.address] + 1;
   const std::size_t strikes = std::max(here, strike(deaths_[symptom], context_.now));
-  finding_ = {symptom, place, what, strikes >= strikes_for(symptom) || context_.was_sick};
+  finding_ = {symptom, place, what, strikes >= strikes_for(symptom) || context_.was_sick,
+              ended.rank};
 }
 
 void Triage::note_hang(Rank rank, const Position& position, Duration length) {
@@ -76,7 +77,7 @@ Casualty Triage::casualty_so_far(Symptom symptom, std::uint64_t place) const {
 std::optional<Change> Triage::judge(ViewChanger& view_changer) {
   if (!finding_)
     finding_ = {Symptom::kBadDisk, index(context_.decisions.job_save), context_.disk_failure};
-  const auto& [symptom, place, what, condemns] = *finding_;
+  const auto& [symptom, place, what, condemns, rank] = *finding_;
   Casualty casualty = casualty_so_far(symptom, place);
   const std::uint32_t times = ++casualty.times[context_.self.address];
   // A relapse says nothing of the job, and neither does a stray kill.
@@ -110,8 +111,8 @@ std::optional<bool> Triage::can_be_spared(ViewChanger& view_changer) {
 }
 
 void Triage::give_up() {
-  const auto& [symptom, place, what, condemns] = finding_.value();
-  if (symptom == Symptom::kDeath) return context_.conclude(Outcome::kFailed, what);
+  const auto& [symptom, place, what, condemns, rank] = finding_.value();
+  if (symptom == Symptom::kDeath) return fail_(rank, what);
   context_.sickness = what;
   if (symptom != Symptom::kKill) return context_.conclude(Outcome::kHalted, what);
   std::uint32_t kills = 1;

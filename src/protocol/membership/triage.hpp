@@ -10,7 +10,11 @@ namespace polder {
 // Each machine judges itself.
 class Triage {
  public:
-  Triage(Context& context, Pod pod) : context_(context), pod_(pod) {}
+  // `fail` is told of a death that is the program's fault, perhaps again and again.
+  using Fail = std::function<void(Rank, const std::string& what)>;
+
+  Triage(Context& context, Pod pod, Fail fail)
+      : context_(context), pod_(pod), fail_(std::move(fail)) {}
 
   void enter_view();
   void note_death(const input::WorkerEnded& ended, const Position& position);
@@ -29,6 +33,7 @@ class Triage {
     std::uint64_t place = 0;
     std::string what;
     bool condemns = true;  // this machine
+    Rank rank{};           // that has died
   };
 
   Casualty casualty_so_far(Symptom symptom, std::uint64_t place) const;
@@ -37,6 +42,7 @@ class Triage {
 
   Context& context_;
   Pod pod_;
+  Fail fail_;
   std::optional<Finding> finding_;  // the first of this view
   std::map<Symptom, std::vector<Time>> deaths_;
   ConditionTimer searching_;

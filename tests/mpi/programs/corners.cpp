@@ -150,11 +150,24 @@ void hint_between_pods() {
   }
 }
 
+// In the shape 2x3 or 6.
+void crashes_beside_a_printer() {
+  MPI_Comm pod = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 3, 0, &pod);
+  for (int step = 1; step <= 40; ++step) {
+    if (rank == 0) say("line " + std::to_string(step));
+    MPI_Barrier(pod);
+  }
+  if (rank == 1) __builtin_trap();
+  meet();
+}
+
 }  // namespace
 
 int main(int count, char** words) {
-  return run_case(count, words,
-                  {CASE(wildcards), CASE(cancels), CASE(sends_and_sleeps),
-                   CASE(polls_beside_a_send), CASE(counts_and_statuses), CASE(absolute_addresses),
-                   CASE(rare_types), CASE(slow_pods), CASE(hint_between_pods)});
+  return run_case(
+      count, words,
+      {CASE(wildcards), CASE(cancels), CASE(sends_and_sleeps), CASE(polls_beside_a_send),
+       CASE(counts_and_statuses), CASE(absolute_addresses), CASE(rare_types), CASE(slow_pods),
+       CASE(hint_between_pods), CASE(crashes_beside_a_printer)});
 }

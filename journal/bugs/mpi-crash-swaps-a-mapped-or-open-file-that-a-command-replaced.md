@@ -2,12 +2,16 @@
 
 **Found by** independent testing of MPI programs, by a model.
 
-**How it showed.** After `sed -i`, a save and a crash, mapped memory changed, and a write to the old file landed in the new one.
+**How it showed.** After `sed -i` and a crash, mapped memory changed, and a write to the old file landed in the new one.
 
 **Cause.** A file without links cannot be pinned, so the new process went by its name.
 
-**Fix.** A save copies such a file among the notes, once for each rank, and the rank goes on with the copy. A link before the command would not do: `gzip` refuses a file that has two.
+**Fix.** After its own command, a rank observes the bytes of each open file that has lost its last name, and goes on with them in its image. A save copies any other such file among the notes. A new process never takes a namesake for a file that the rank wrote on this disk, if a command has run since. A file that is only written then goes on without a name, and any other fails the job by name.
 
-**Left.** A crash before that save (an expected failure, `test_a_replay_keeps_what_a_command_replaced`), files of over 64 MiB, files that one process writes while another has them open, and disks without `O_TMPFILE` or room.
+**Cost.** Up to 16 MiB of observed values for each such file, or a copy of up to 64 MiB in one save.
 
-**Test.** The case `keeps_what_a_command_replaced` in `tests/mpi/test_mpi_ordeals.py`.
+**Test.** The case `keeps_what_a_command_replaced`, `test_no_write_lands_in_what_another_ranks_command_put_in_the_files_place` and the next, in `tests/mpi/test_mpi_ordeals.py`.
+
+**What failed.** The first fix had only the save's copy, so a crash before that save still swapped the file. A link before the command would not do: `gzip` refuses a file that has two.
+
+**Left.** If no process holds the file and no save has copied it, its bytes are gone, and a read fails the job.

@@ -77,6 +77,15 @@ class Ordeal:
         self.stop_at("start")
         self.stop()
 
+    def stop_and_replay(self):
+        self.stop_at("start")
+        self.replay()
+
+    def delivery(self):
+        self.stop()
+        (self.home / "next").write_text("BBBB")
+        (self.home / "next").rename(self.home / "input")
+
     def other_disk(self):
         self.stop()
         self.home.rename(self.folder / "old")
@@ -103,6 +112,12 @@ def ordeal(start_job, tmp_path, ordeals):
         ("records_of_all", "other_disk", "ABC."),
         ("edits_by_command", "other_disk", "5"),
         ("keeps_what_a_command_replaced", "stop", "oldnew"),
+        ("keeps_what_a_command_replaced", "replay", "oldnew"),
+        ("flushes_for_another_thread", "replay", "ababab"),
+        ("sleeps_until_a_set_time", "replay", "xxx"),
+        ("shortens_a_removed_file", "stop_and_replay", "4"),
+        ("maps_a_delivery", "delivery", "....BBBB ....BBBB"),
+        ("rotates_anothers_log", "copied_folder", "headtail"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
         ("replaces_restart", "replay", "new"),
@@ -275,11 +290,24 @@ def test_a_removed_file_outlives_its_closing_if_a_save_has_it_open(ordeal):
     assert ordeal.finish().status == 0
 
 
-@pytest.mark.xfail(strict=True, reason="only a save keeps a file whose name a command took")
-def test_a_replay_keeps_what_a_command_replaced(ordeal):
-    ordeal.case = "keeps_what_a_command_replaced"
+def test_no_write_lands_in_what_another_ranks_command_put_in_the_files_place(ordeal):
+    ordeal.case = "writes_what_anothers_command_replaced"
+    ordeal.options = f"--shape 3 --local 3 --save-every job=1000000 {CALM}"
+    job = ordeal.reach("fault")
+    os.kill(job.processes(b"POLDER_CHANNEL=")[0], signal.SIGKILL)
+    assert ordeal.answer(job) == "new"
+
+
+def test_nor_in_a_resume(ordeal):
+    ordeal.case = "writes_what_anothers_command_replaced"
     ordeal.replay()
-    assert ordeal.answer() == "oldnew"
+    assert "what was log, but a command may have" in ordeal.finish().stderr
+    assert (ordeal.home / "log").read_text() == "new"
+
+
+def test_a_mapping_does_not_keep_a_script_from_running(ordeal):
+    ordeal.case = "runs_a_mapped_script"
+    assert ordeal.answer() == "0"
 
 
 def product_of(ordeal):

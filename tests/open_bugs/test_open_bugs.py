@@ -20,11 +20,6 @@ SOMETIMES = {
     "damaged-ledger-lets-a-resume-mix-two-inputs",
     "hot-start-stopped-while-loading-needs-its-state-despite-a-save",
     "kept-local-of-a-returned-function-ends-in-a-segfault",
-    "mpi-crash-fails-a-job-that-sleeps-until-a-set-time",
-    "mpi-crash-fails-a-job-whose-ranks-shorten-a-removed-file",
-    "mpi-crash-fails-a-job-whose-threads-flush-one-stream",
-    "mpi-moved-job-cannot-resume-if-a-rank-soon-rotates-a-log",
-    "mpi-segfault-of-one-rank-loses-hundreds-of-anothers-lines",
     "replay-copies-a-shared-file-for-every-edit",
 }
 

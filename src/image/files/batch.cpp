@@ -162,7 +162,10 @@ void Batch::note_before(const Change& change) {
   if (change.kind != Do::kCommand) return;
   at_work_.clear();  // it may take hours
   for (const auto& [identity, book] : all_)
-    book->add({.kind = kCommand, .text = change.text, .kept = name_of_ticket(books_.author())});
+    book->add({.kind = kCommand,
+               .number = identity_of(book->file("")),
+               .text = change.text,
+               .kept = name_of_ticket(books_.author())});
 }
 
 void Batch::note_gone(std::uint64_t notebook) {

@@ -62,6 +62,8 @@ void Descriptors::read_save_of_0_4(Decoder& in) {
                           old.position, is_named ? old.content : ImageBuffer()};
     node.is_read |= file.reads();
     node.is_written |= file.writes();
+    ++node.openings;
+    node.writers += file.writes();
     node.is_in_image = !is_named;
     node.mode = mode_in_image(file);
     node.size_at_opening = std::max(node.size_at_opening, old.size_at_opening);
@@ -70,10 +72,14 @@ void Descriptors::read_save_of_0_4(Decoder& in) {
   }
 }
 
-OpenFile& Descriptors::operator[](int descriptor) {
+OpenFile& Descriptors::file_of(int descriptor) {
   const auto number = numbers_.find(descriptor);
   if (number == numbers_.end()) throw CallFails{EBADF};
-  OpenFile& file = files_.at(number->second);
+  return files_.at(number->second);
+}
+
+OpenFile& Descriptors::operator[](int descriptor) {
+  OpenFile& file = file_of(descriptor);
   log_.take_turn(file.node);
   return file;
 }
@@ -117,6 +123,8 @@ long Descriptors::change_folder(const std::string& path) {
 long Descriptors::add(OpenFile file) {
   const int number = files_.empty() ? 0 : files_.rbegin()->first + 1;
   files_[number] = file;
+  ++node_of(file).openings;
+  node_of(file).writers += file.writes();
   int descriptor = 0;
   while (!numbers_.try_emplace(descriptor, number).second) ++descriptor;
   return descriptor;
@@ -183,6 +191,8 @@ long Descriptors::close(int descriptor) {
   const int number = numbers_.extract(descriptor).mapped();
   if (std::ranges::count(std::views::values(numbers_), number) > 0) return 0;
   if (file.writes()) disk_.note_closed(node_of(file));
+  --node_of(file).openings;
+  node_of(file).writers -= file.writes();
   disk_.nodes().release(node_of(file));
   file.entries.resize(memory_, 0);
   files_.erase(number);
@@ -219,11 +229,13 @@ long Descriptors::read(int descriptor, std::span<char> room, std::optional<std::
 
 long Descriptors::write(int descriptor, std::string_view bytes,
                         std::optional<std::uint64_t> offset) {
-  OpenFile& file = (*this)[descriptor];
+  OpenFile& file = file_of(descriptor);
   if (!file.writes()) return -EBADF;
   if (bytes.empty()) return 0;
+  log_.take_turns_to_write(file.node, bytes.size());
   const bool appends = (file.flags & O_APPEND) != 0;
-  const std::uint64_t start = appends ? status(descriptor).size : offset.value_or(file.position);
+  const std::uint64_t start =
+      appends ? disk_.status(node_of(file)).size : offset.value_or(file.position);
   if (file.kind == kOutput && streams_.has_much_output()) throw NeedsBoundary{};
   if (file.kind == kOutput) streams_.write_output(bytes);
   if (file.kind == kError) streams_.write_error(bytes);

@@ -49,6 +49,7 @@ class Descriptors {
   void read_save_of_0_4(Decoder& in);
 
  private:
+  OpenFile& file_of(int descriptor);  // without a turn
   long add(OpenFile file);
   long add_special(OpenFile::Kind kind, const std::string& path, int flags);
   long foresee_failure(const std::string& path, const FileStatus& status, const OpenFile& file);

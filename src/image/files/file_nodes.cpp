@@ -59,7 +59,11 @@ void FileNodes::release(FileNode& node) {
 }
 
 void FileNodes::end_if_unused(FileNode& node) {
-  if (node.users > 0 || node.held) return;
+  if (node.held) return;
+  // Linux runs no file that is open for writing.
+  if (node.users > 0 && node.writers == 0 && std::exchange(node.is_written, false) && node.real)
+    attach(node, path_of(node.real));
+  if (node.users > 0) return;
   // Fortran removes a file before it closes it. No note speaks of that pin, but a save may.
   if (node.is_unsaved && node.has_lost_name && node.real && books_.are_kept() &&
       !is_open_elsewhere(node.real)) {
@@ -156,6 +160,10 @@ bool FileNodes::attach_if_at(FileNode& node, const std::string& path) {
   return static_cast<bool>(node.real);
 }
 
+bool FileNodes::is_ordered(const Note& note, const FileNode& node) const {
+  return note.pod == books_.author().pod || note.moment.of_job != node.seen.of_job;
+}
+
 FileNodes::Taking FileNodes::taking_of_name(const FileNode& node) {
   using enum Note::Kind;
   if (!books_.are_kept()) return Taking::kNone;
@@ -164,11 +172,10 @@ FileNodes::Taking FileNodes::taking_of_name(const FileNode& node) {
   for (const Note& note : steps_back_in(place.all)) {
     const bool takes =
         (note.kind == kMoved || note.kind == kName) && is_within(place.path, note.path);
-    const bool is_ordered =
-        note.pod == books_.author().pod || note.moment.of_job != node.seen.of_job;
-    if ((!takes && note.kind != kCommand) || (is_ordered && note.moment < node.seen)) continue;
+    if ((!takes && note.kind != kCommand) || (is_ordered(note, node) && note.moment < node.seen))
+      continue;
     // The rank knows what came of its own calls.
-    const bool is_certain = takes && is_ordered && !note.is_own;
+    const bool is_certain = takes && is_ordered(note, node) && !note.is_own;
     taking = std::max(taking, is_certain ? Taking::kCertain : Taking::kPossible);
   }
   return taking;
@@ -184,6 +191,15 @@ void FileNodes::require_own_name(const FileNode& node) {
       "puts "
       "the files back to the save",
       node.last_name()));
+}
+
+void FileNodes::require_not_gone(const FileNode& node) {
+  if (!is_gone(node)) return;
+  throw UsageError(fmt::format(
+      "the program goes on with what was {}, but a command may have removed or replaced that "
+      "before "
+      "a save could keep it. Resume with --accept-changed-inputs, which goes back to the save",
+      node.path));
 }
 
 std::string FileNodes::search(const FileNode& node, bool in_notes_too) {
@@ -218,6 +234,45 @@ bool FileNodes::find_again(FileNode& node) {
          attach_if_at(node, search(node, true));
 }
 
+bool FileNodes::is_gone(const FileNode& node) {
+  const auto may_have_taken_it = [&](const Note& note) {
+    return note.kind == Note::Kind::kCommand && note.run == node.run &&
+           !(is_ordered(note, node) && note.moment < node.seen) &&
+           note.number == identity_of(folder_of(note.kept));
+  };
+  return !node.real && is_lasting(node.identity) && !is_at(node, node.last_name()) &&
+         written_.was_written_on_this_disk(node.path, node.identity) &&
+         std::ranges::any_of(steps_back_in(books_.find(real_path(node.path)).all),
+                             may_have_taken_it);
+}
+
+// Nobody can read such a file again. But between two runs, it may be the user who has taken it.
+bool FileNodes::attach_blank(FileNode& node) {
+  if (node.is_read || node.run != books_.author().run) return false;
+  const FileStatus last = written_.last_status(node.path);
+  const Descriptor blank = open_unseen(folder_of(node.path), O_TMPFILE | O_RDWR);
+  if (blank && ::ftruncate(blank.get(), last.size) == 0 && ::fchmod(blank.get(), last.mode) == 0)
+    attach(node, path_of(blank));
+  return static_cast<bool>(node.real);
+}
+
+bool FileNodes::has_stand_in(const FileNode& node) const {
+  return node.real && number_on_disk(path_of(node.real)) != node.number;
+}
+
+void FileNodes::disown_stand_in(const FileNode& node) {
+  numbers_.erase(number_on_disk(path_of(node.real)));
+}
+
+void FileNodes::restore(bool is_replaying) {
+  for (FileNode& node : std::views::values(nodes_)) {
+    // In a folder that was copied, only its name tells the file, and others may soon take that.
+    if (!find_again(node) && !is_replaying && !node.is_in_image &&
+        taking_of_name(node) == Taking::kNone)
+      bring(node);
+  }
+}
+
 bool FileNodes::bring(FileNode& node) {
   if (node.is_here || node.is_in_image || node.is_due) return true;
   if (find_again(node)) {
@@ -225,6 +280,7 @@ bool FileNodes::bring(FileNode& node) {
     return node.is_here = !is_at(node, node.path) || written_.bring(node.path);
   }
   if (node.has_lost_name && node.name_at_save.empty()) return false;
+  if (is_gone(node)) return node.is_here = attach_blank(node);
   require_own_name(node);
   if (!written_.bring(node.last_name())) return false;
   attach(node, node.last_name());

@@ -37,6 +37,11 @@ class FileNodes {
   // Not in a replay, where a name may belong to a later file. False if this disk lacks the file.
   bool bring(FileNode& node);
   void bring_all();
+  void require_not_gone(const FileNode& node);  // throws UsageError
+  // Whether it was attached by its name, to a file that need not be a copy of it.
+  bool has_stand_in(const FileNode& node) const;
+  void disown_stand_in(const FileNode& node);
+  void restore(bool is_replaying);
   std::string present_name(const FileNode& node);  // a real path, or empty if it can have none
   void pin_if_open(const std::string& path);       // by any process, before that name goes
   void prepare_save();
@@ -47,7 +52,10 @@ class FileNodes {
   void end_if_unused(FileNode& node);
   void note_loss_of_name(const std::string& path);
   enum class Taking : std::uint8_t { kNone, kPossible, kCertain };
+  bool is_ordered(const Note& note, const FileNode& node) const;  // against its last sight
   Taking taking_of_name(const FileNode& node);  // by the job, since the node was seen
+  bool is_gone(const FileNode& node);           // with its last name, which a command has taken
+  bool attach_blank(FileNode& node);
   std::string search(const FileNode& node, bool in_notes_too);
   std::string pin_of(const Notebook& book, std::uint64_t identity) const;
   std::string pin(const Descriptor& file, const std::string& last_name);

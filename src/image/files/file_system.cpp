@@ -52,6 +52,11 @@ FileStatus FileSystem::status(const std::string& path, bool follows_links) {
     FileStatus now =
         written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
     now.inode = nodes_.number_at(path, follows_links);
+    const auto open = nodes_.all().find(now.inode);
+    if (log_.has_started() && open != nodes_.all().end() && is_replaced(open->second)) {
+      nodes_.disown_stand_in(open->second);
+      now.inode = nodes_.number_at(path, follows_links);
+    }
     return now;
   });
   if (!log_.has_started()) {
@@ -131,6 +136,10 @@ FileNode& FileSystem::open(const std::string& path, const FileStatus& status, bo
   if (FileNode* const former = nodes_.named(path); former != nullptr && former->number != number)
     follow(*former);
   FileNode& file = nodes_.use(number, path);
+  if (file.openings == 0) {  // a mapping has all that it has read
+    file.beginning.reset();
+    file.replayed.clear();
+  }
   const bool needs_more = (reads && !file.is_read) || (writes && !file.is_written);
   file.is_read |= reads;
   file.is_written |= writes;
@@ -166,8 +175,10 @@ FileStatus FileSystem::status(FileNode& file) {
 bool FileSystem::follow(FileNode& file) {
   if (file.is_in_image || file.held) return !file.is_in_image;
   const auto [has_none, path] = log_.get({kFacts, Fact::kName, file.number}, [&] {
-    if (!nodes_.bring(file) && (file.has_lost_name || !file.name_at_save.empty()))
-      written_.refuse_lost(file.last_name());
+    if (!nodes_.bring(file)) {
+      if (file.has_lost_name || !file.name_at_save.empty()) written_.refuse_lost(file.last_name());
+      nodes_.require_not_gone(file);
+    }
     if (!file.real || is_at(file, file.path)) return std::pair(false, std::string());
     const std::string name = nodes_.present_name(file);
     return std::pair(name.empty(), file.path.starts_with('/') ? name : from_start(name));
@@ -280,6 +291,35 @@ void FileSystem::prepare_loss_of_name(const std::string& path, const std::string
   file->is_leaving = true;
 }
 
+// No later process could find these.
+void FileSystem::take_in_nameless() {
+  const auto look = [&] {
+    std::map<std::uint64_t, std::pair<mode_t, std::string>> found;
+    for (const auto& [number, file] : nodes_.all()) {
+      if (!file.real || file.is_in_image || file.held || links_of(file.real) > 0) continue;
+      const FileStatus now = status_of(file.real);
+      if (S_ISREG(now.mode) && now.size <= kMostBytesToTakeIn && !is_open_elsewhere(file.real))
+        found[number] = {now.mode,
+                         read_at(open_despite_mode(path_of(file.real), O_RDONLY), 0, now.size)};
+    }
+    return found;
+  };
+  for (const auto& [number, remains] : log_.get(ObservedLog::Topic::kRemains, look)) {
+    if (!nodes_.all().contains(number)) continue;  // another thread has closed it sooner
+    FileNode& file = nodes_.all().at(number);
+    if (!std::exchange(file.has_lost_name, true)) written_.forget(file.path);
+    file.mode = remains.first;
+    file.content.write(memory_, 0, remains.second);
+    file.is_in_image = true;
+    file.real = {};
+    file.sources = {};
+  }
+}
+
+bool FileSystem::is_replaced(FileNode& file) {
+  return file.is_read && nodes_.has_stand_in(file) && !reader_.is_as_read(file, has_changed(file));
+}
+
 // What must fail needs no notes, for which there may be no room either.
 long FileSystem::foresee_failure(const Change& change) {
   if (change.kind == kLink) {
@@ -339,6 +379,7 @@ void FileSystem::end_superstep() {
   reader_.end_superstep();
   if (!holds_changes()) return;
   if (log_.has_threads()) {
+    std::ranges::stable_partition(held_, [](const Change& one) { return one.kind != kSync; });
     std::ranges::stable_sort(held_, {}, &Change::path);
     for (Change& change : std::exchange(held_, {})) add_or_join(held_, std::move(change));
     std::ranges::sort(closed_);
@@ -362,9 +403,9 @@ Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
   return receipt;
 }
 
-void FileSystem::restore() {
+void FileSystem::restore(bool is_replaying) {
   snapshots_.restore([&] { written_.restore(); });
-  for (FileNode& file : std::views::values(nodes_.all())) nodes_.find_again(file);
+  nodes_.restore(is_replaying);
   require_no_command_cut_short(books_);
 }
 

@@ -54,6 +54,8 @@ class FileSystem {
   long set_mode(FileNode& file, mode_t mode);
   bool follow(FileNode& file);  // gives it its present path. False if it has none
   void note_closed(const FileNode& file);
+  bool is_replaced(FileNode& file);  // while no process held it. This is not observed
+  void take_in_nameless();           // after a command
 
   bool holds_changes() const { return !held_.empty(); }
   void end_superstep();  // before its observed values are closed
@@ -61,7 +63,7 @@ class FileSystem {
   // Once the superstep's observed values are safe.
   Receipt release(std::optional<Receipt> earlier, bool is_replaying);
 
-  void restore();
+  void restore(bool is_replaying);
   void prepare_save(bool is_replaying);
   void finish();
 

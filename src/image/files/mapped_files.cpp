@@ -79,6 +79,7 @@ std::vector<std::uint64_t> MappedFiles::find_outdated_parts(Address begin, Range
   if (now == range.compared) return parts;
   const std::chrono::nanoseconds age(time_of_day_ns() - now.changed_ns);
   if (age > kGrainOfTimes) range.compared = now;
+  if (disk_.is_replaced(file)) return parts;
   const AddressSpace::Opening readable(memory_, begin, range.end);
   const std::string_view mapped(at(begin), range.end - begin);
   for (std::uint64_t part = 0; part < mapped.size(); part += kBytesOfPart) {

@@ -28,7 +28,8 @@ struct Note {
     kFolder,   // it was an empty folder of mode `number`
     kMode,     // it had the mode `number`
     kMoved,    // to `text`
-    kCommand,  // `text` ran, and nothing undoes that. `kept` is its ticket
+    kCommand,  // `text` ran, and nothing undoes that. `kept` is its ticket, and `number` the
+               // identity of the notebook's folder
     // How far the rank has come on this disk.
     kBegun,
     kAppending,  // `size` bytes, whose digest is `number`

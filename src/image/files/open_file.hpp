@@ -33,8 +33,10 @@ struct FileNode {
   std::uint64_t number = 0;  // which the program takes for its inode
   std::string path;  // as last observed. From the worker's starting folder, unless it is absolute
   int users = 0;     // open files and mappings
+  int openings = 0;  // the open files among them,
+  int writers = 0;   // and those that can write
   bool is_read = false;
-  bool is_written = false;
+  bool is_written = false;     // it has a writer, or held changes
   bool has_lost_name = false;  // so `path` is not its own
   bool is_leaving = false;     // its only name is about to go, and `content` has been read
   bool is_in_image = false;    // `content` and `mode` are all there is of it
@@ -49,9 +51,9 @@ struct FileNode {
   Moment seen;                 // and when
   std::optional<Beginning> beginning;
   std::vector<Excerpt> replayed;
-  POLDER_FIELDS(number, path, users, is_read, is_written, has_lost_name, is_leaving, is_in_image,
-                content, mode, size_at_opening, identity, name_at_save, run, seen, beginning,
-                replayed)
+  POLDER_FIELDS(number, path, users, openings, writers, is_read, is_written, has_lost_name,
+                is_leaving, is_in_image, content, mode, size_at_opening, identity, name_at_save,
+                run, seen, beginning, replayed)
 
   const std::string& last_name() const { return name_at_save.empty() ? path : name_at_save; }
 

@@ -126,7 +126,10 @@ bool FileReader::read_again(FileNode& file, const Excerpt& excerpt, std::span<ch
 
 long FileReader::read(FileNode& file, bool is_own, std::uint64_t offset, std::span<char> room) {
   const auto read_first = [&] {
-    if (!nodes_.bring(file) && !file.has_lost_name) written_.refuse_lost(file.path);
+    if (!nodes_.bring(file) && !file.has_lost_name) {
+      nodes_.require_not_gone(file);
+      written_.refuse_lost(file.path);
+    }
     if (!file.is_here || !is_as_read(file, is_own)) refuse_changed(file.path);
     const long size = read_into(source(file, is_own), offset, room);
     const std::string_view bytes(room.data(), std::max(size, 0L));

@@ -15,6 +15,7 @@ class FileReader {
 
   long read(FileNode& file, bool is_own, std::uint64_t offset, std::span<char> room);
   FileStatus status(FileNode& file, bool is_own);  // of what is read. This is not observed
+  bool is_as_read(FileNode& file, bool is_own);    // nor is this
   void end_superstep();
   // Lets a new process tell whether it opens the same file.
   void prepare_save(FileNode& file, bool is_own);
@@ -23,7 +24,6 @@ class FileReader {
 
  private:
   const Descriptor& source(FileNode& file, bool is_own);
-  bool is_as_read(FileNode& file, bool is_own);
   bool read_again(FileNode& file, const Excerpt& excerpt, std::span<char> room);
   void note_kept(std::uint64_t digest, std::string_view bytes);
 

@@ -134,6 +134,14 @@ void WrittenFiles::rename(const std::string& from, const std::string& to, const 
     folders_[renamed(folder, from, to)] = is_within(folder, from) ? stamp : last;
 }
 
+bool WrittenFiles::was_written_on_this_disk(const std::string& path, std::uint64_t identity) {
+  if (!has(path) || !books_.are_kept()) return false;
+  const Outcome& last = files_.at(path).last;
+  const Place place = books_.find(real_path(path));
+  return last.after.inode == identity && place.all.contains(last.stamp.notebook) &&
+         books_.has_had(place.path, last.stamp);
+}
+
 FileStatus WrittenFiles::last_status(const std::string& path) const {
   if (!has(path)) refuse_lost(path);
   return files_.at(path).last.after;
@@ -231,13 +239,15 @@ bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& fi
                    : now.exists() || stamp.run == books_.author().run)
     return true;
   const std::string real = real_path(path);
+  const std::uint64_t identity = identity_of(path);
   const auto explains = [&](const Note& note, bool is_own) {
     using enum Note::Kind;
     const bool is_later =
         is_own ? note.moment > stamp.moment : note.moment.of_job >= stamp.moment.of_job;
     if (note.kind == Note::Kind::kCommand) return is_later;
     if (note.kind == kName || note.kind == kMoved) return is_later && is_within(real, note.path);
-    return now.exists() && note.path == real && (!is_own || is_later);
+    return now.exists() && (note.path == real || note.is_of_file(identity)) &&
+           (!is_own || is_later);
   };
   return std::ranges::any_of(books_.find(real).all, [&](const auto& book) {
     return std::ranges::any_of(book.second->own(),

@@ -34,6 +34,7 @@ class WrittenFiles {
   // The same for a file or all in a folder. Those that stay away are noted under their new names.
   void bring_to_rename(const std::string& from, const std::string& to);
   void note_here(const std::string& path) { files_[path].is_here = true; }
+  bool was_written_on_this_disk(const std::string& path, std::uint64_t identity);
   FileStatus last_status(const std::string& path) const;
 
   // Throws UsageError.

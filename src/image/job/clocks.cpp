@@ -12,6 +12,10 @@ Nanoseconds duration_of(const timespec& time) { return time.tv_sec * 1s + time.t
 timespec to_timespec(Nanoseconds time) { return {time / 1s, time % 1s / 1ns}; }
 timeval to_timeval(Nanoseconds time) { return {time / 1s, time % 1s / 1us}; }
 
+timespec time_between(Nanoseconds now, const timespec& moment) {
+  return to_timespec(std::max(duration_of(moment) - now, 0ns));
+}
+
 Nanoseconds Clocks::read_afresh(clockid_t clock) {
   timespec time{};
   // A negative number names the processor time of a process or thread, by an id of the image.
@@ -42,7 +46,7 @@ void Clocks::restore() {
 }
 
 timespec Clocks::time_until(clockid_t clock, const timespec& moment) {
-  return to_timespec(std::max(duration_of(moment) - read_afresh(clock), 0ns));
+  return time_between(read_afresh(clock), moment);
 }
 
 }  // namespace polder::image

@@ -12,6 +12,7 @@ using Nanoseconds = std::chrono::nanoseconds;
 
 timespec to_timespec(Nanoseconds time);
 timeval to_timeval(Nanoseconds time);
+timespec time_between(Nanoseconds now, const timespec& moment);  // 0 if that is past
 
 // All but the time of day go on in a new process from where its save or its replay leaves them,
 // whatever its host's say.

@@ -61,7 +61,7 @@ void Host::run() try {
                             : std::vector{load(program_, worker_.job_id(), memory_, code_)});
   rounds_.begin();
   books_.begin();
-  disk_.restore();
+  disk_.restore(core::last_observed(worker_).has_value());
   begin_superstep();
   threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
 } catch (const std::exception& error) {
@@ -167,6 +167,7 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       const long status =
           disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
       mapped_.catch_up();
+      disk_.take_in_nameless();
       return status;
     }
     case kOfPacer:
@@ -247,6 +248,7 @@ std::nullopt_t Host::fail_after_output(const std::string& message) {
 void Host::fail(const std::string& message) {
   streams_.spill();
   try {
+    core::tell_of_unprinted(worker_, "", true);
     job_.fail(message);
   } catch (const std::exception&) {  // it has told the agent
     std::_Exit(EXIT_FAILURE);
@@ -302,6 +304,7 @@ void Host::pass_boundary() {
 
 void Host::begin_superstep() {
   memory_.apply_protections();
+  streams_.begin_superstep();
   if (rounds_.has_ended()) {
     if (exit_status_ != 0) fail(describe_exit(exit_status_));
     books_.end();

@@ -1,6 +1,7 @@
 #include "image/job/observed_log.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "polder/pages.hpp"
 
@@ -32,28 +33,34 @@ bool ObservedLog::is_replaying() try {
   refuse();
 }
 
-// How often the host must look at a file depends on the order in which threads come to it.
-// A batch is checked only once they all have.
+// How often the host must look at a file, or pass on error output, depends on the order in which
+// threads come to it. A batch is checked only once they all have.
 bool ObservedLog::counts(const Question& question) const {
-  return !has_threads_ || (question.topic != Topic::kFileStatus &&
-                           question.topic != Topic::kFileFacts && question.topic != Topic::kBatch);
+  constexpr std::array kVarying{Topic::kFileStatus, Topic::kFileFacts, Topic::kErrorOutput,
+                                Topic::kBatch};
+  return !has_threads_ || std::ranges::count(kVarying, question.topic) == 0;
 }
 
 const std::string& ObservedLog::next(const Question& question) {
-  auto& [values, taken] = answers_[question];
-  if (taken < values.size()) return values[taken++];
+  auto& [values, count, taken] = answers_[question];
+  if (taken < count) return values[taken++];
   if (!values.empty() && !counts(question)) return values.back();
   if (has_threads_) throw NotItsTurn{};
   refuse();
 }
 
-void ObservedLog::take_turn(std::uint64_t subject) {
-  if (has_threads_) get({Topic::kTurn, subject}, [] { return true; });
+void ObservedLog::take_turns(Topic topic, std::uint64_t subject, std::size_t count) {
+  if (!has_threads_ || !has_started_) return;
+  const bool is_first = !is_replaying();
+  Answers& turns = answers_[{topic, subject}];
+  if (is_first) turns.count += count;
+  if (turns.taken + count > turns.count) throw NotItsTurn{};
+  turns.taken += count;
 }
 
 bool ObservedLog::has_untaken() const {
   return std::ranges::any_of(answers_, [&](const auto& one) {
-    return one.second.taken < one.second.values.size() && counts(one.first);
+    return one.second.taken < one.second.count && counts(one.first);
   });
 }
 

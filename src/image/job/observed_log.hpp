@@ -25,6 +25,8 @@ class ObservedLog {
     kTurn,
     kBatch,
     kMapping,
+    kWriting,
+    kRemains,
   };
 
   // Threads may ask in any order, so an answer is only ever given to the question that it was for.
@@ -61,7 +63,11 @@ class ObservedLog {
   // which a replay grants only in the same superstep, and that lasts until all have been taken.
   void note_threads() { has_threads_ = true; }
   bool has_threads() const { return has_threads_; }
-  void take_turn(std::uint64_t subject);
+  void take_turn(std::uint64_t subject) { take_turns(Topic::kTurn, subject, 1); }
+  // One for each byte, since one thread's flush may carry what another has buffered.
+  void take_turns_to_write(std::uint64_t file, std::size_t bytes) {
+    take_turns(Topic::kWriting, file, bytes);
+  }
   bool awaits_threads() const { return has_threads_ && has_untaken(); }
   // Counts one thread's wait in this superstep. Throws UsageError if that is far longer than the
   // superstep first took.
@@ -82,15 +88,17 @@ class ObservedLog {
  private:
   struct Answers {
     std::vector<std::string> values;
+    std::size_t count = 0;  // of those, or of turns
     std::size_t taken = 0;
-    POLDER_FIELDS(values)
+    POLDER_FIELDS(values, count)
 
     void add(std::string value) {
       values.push_back(std::move(value));
-      ++taken;
+      taken = ++count;
     }
   };
 
+  void take_turns(Topic topic, std::uint64_t subject, std::size_t count);
   const std::string& next(const Question& question);
   bool counts(const Question& question) const;
   bool has_untaken() const;

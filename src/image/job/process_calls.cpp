@@ -143,12 +143,14 @@ std::optional<long> ProcessCalls::serve_threads(const SystemCall& call) {
 // A rank may sleep until somebody has seen its lines or files, or until another rank has written
 // one.
 // If it has threads, it may be waiting for those, and then sleeps otherwise in a replay.
-long ProcessCalls::sleep(timespec time) {
+long ProcessCalls::sleep(timespec time, std::optional<clockid_t> until_on) {
   if (!has_had_threads_ && !std::exchange(has_passed_for_sleep_, false)) {
-    slept_ += std::min<time_t>(time.tv_sec, 1) * 1s + time.tv_nsec * 1ns;
+    const timespec span = until_on ? time_between(clocks_.read(*until_on), time) : time;
+    slept_ += std::min<time_t>(span.tv_sec, 1) * 1s + span.tv_nsec * 1ns;
     has_passed_for_sleep_ = slept_ > kMostSleepInSuperstep;
     if (has_passed_for_sleep_) throw NeedsBoundary{};
   }
+  if (until_on) time = clocks_.time_until(*until_on, time);
   return threads_.sleep([&] { return or_error(::nanosleep(&time, nullptr)); });
 }
 
@@ -179,7 +181,7 @@ std::optional<long> ProcessCalls::serve_time(const SystemCall& call) {
       return sleep(*call.pointer<timespec>(0));
     case SYS_clock_nanosleep: {
       const timespec& time = *call.pointer<timespec>(2);
-      return sleep((call[1] & TIMER_ABSTIME) != 0 ? clocks_.time_until(call[0], time) : time);
+      return (call[1] & TIMER_ABSTIME) != 0 ? sleep(time, call.integer(0)) : sleep(time);
     }
     default:
       return std::nullopt;

@@ -35,7 +35,7 @@ class ProcessCalls {
   std::optional<long> serve_process(const SystemCall& call);
   long map(const SystemCall& call);
   long futex(SystemCall call);
-  long sleep(timespec time);
+  long sleep(timespec time, std::optional<clockid_t> until_on = {});
   long observe(const SystemCall& call, std::size_t place, std::size_t size);
 
   AddressSpace& memory_;

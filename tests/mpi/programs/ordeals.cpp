@@ -167,6 +167,89 @@ void logs_in_a_thread() {
   if (rank == 0) say(get("log") == all ? "each once" : get("log"));
 }
 
+// The variable joins the writes of two threads, as timing could.
+void flushes_for_another_thread() {
+  FILE* const log = rank == 0 ? std::fopen("log", "a") : nullptr;
+  for (int step = 0; step < 3; ++step, meet()) {
+    if (rank != 0) continue;
+    std::thread([&] {
+      std::fputs("a", log);
+      if (std::getenv("LATE")[0] == '1') std::fflush(log);
+    }).join();
+    std::fputs("b", log), std::fflush(log);
+  }
+  gate("fault");
+  if (rank == 0) say(get("log"));
+}
+
+void sleeps_until_a_set_time() {
+  for (int step = 0; step < 3; ++step, meet()) {
+    timespec time{};
+    clock_gettime(CLOCK_REALTIME, &time);
+    time = {time.tv_sec + 1, time.tv_nsec / 2};
+    clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &time, nullptr);
+    if (rank == 0) put("log", "x", O_APPEND);
+  }
+  gate("fault");
+  if (rank == 0) say(get("log"));
+}
+
+void shortens_a_removed_file() {
+  const int file = open("scratch", O_RDWR | O_CREAT, 0644);
+  meet();
+  if (rank == 1) unlink("scratch");
+  gate("start");
+  if (rank == 0) put(file, "0123456789");
+  meet();
+  if (rank == 1) must(ftruncate(file, 3) == 0);
+  gate("fault");
+  if (rank == 0) must(pwrite(file, "x", 1, 3) == 1), say(lseek(file, 0, SEEK_END));
+}
+
+const char* map_and_close(const char* path, int sharing) {
+  const int file = open(path, O_RDONLY);
+  const void* const mapped = mmap(nullptr, 4096, PROT_READ, sharing, file, 0);
+  close(file);
+  return static_cast<const char*>(mapped);
+}
+
+void maps_a_delivery() {
+  const char* const mapped = map_and_close("input", rank == 0 ? MAP_PRIVATE : MAP_SHARED);
+  gate("fault");
+  say(mapped + get("input"));
+}
+
+void runs_a_mapped_script() {
+  if (rank != 0) return;
+  const int script = creat("script", 0700);
+  put(script, "#!/bin/sh\n");
+  close(script);
+  map_and_close("script", MAP_PRIVATE);
+  say(std::system("./script"));
+}
+
+void rotates_anothers_log() {
+  const int log = rank == 0 ? creat("log", 0600) : -1;
+  if (rank == 0) put(log, "head");
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) say("at fault");
+  // Rank 0 looks at no file meanwhile.
+  for (int is_open = 0; is_open == 0; usleep(10000), meet()) {
+    is_open = rank == 1 && access("../gate-fault", F_OK) == 0 && rename("log", "log.1") == 0;
+    MPI_Bcast(&is_open, 1, MPI_INT, 1, MPI_COMM_WORLD);
+  }
+  if (rank == 0) put(log, "tail"), say(get("log.1"));
+}
+
+void writes_what_anothers_command_replaced() {
+  const int log = rank == 0 ? creat("log", 0600) : -1;
+  if (rank == 0) put(log, "old");
+  meet();
+  if (rank == 1) must(std::system("sed -i s/old/new/ log") == 0);
+  gate("fault");
+  if (rank == 0) put(log, "late"), say(get("log"));
+}
+
 // The variable turns the order round, as timing could.
 void reads_in_threads() {
   if (rank == 0) put("0", "zero"), put("1", "one");
@@ -291,6 +374,13 @@ int main(int count, char** words) {
                    CASE(writes_what_another_renamed),
                    CASE(rereads),
                    CASE(logs_in_a_thread),
+                   CASE(flushes_for_another_thread),
+                   CASE(sleeps_until_a_set_time),
+                   CASE(shortens_a_removed_file),
+                   CASE(maps_a_delivery),
+                   CASE(runs_a_mapped_script),
+                   CASE(rotates_anothers_log),
+                   CASE(writes_what_anothers_command_replaced),
                    CASE(reads_in_threads),
                    CASE(commands_beside_openmp),
                    CASE(draws_a_seed),

@@ -59,6 +59,6 @@ with polder.Job() as job:
     report("superstep", plain, many)
     report("superstep-that-may-return", returning, many)
     report(
-        "superstep-with-an-inner-loop", nested, 10 if reach in ("array", "objects") else many // 4
+        "superstep-with-an-inner-loop", nested, {"array": 2000, "objects": 10}.get(reach, many // 4)
     )
     report("outermost-loop", outermost, 1000 if reach == "nothing" else 10)

@@ -9,9 +9,10 @@
 **Fix.** The edges of all loops, and the supersteps of a loop with inner loops, now read everything but read-only arrays. So does
 a `return`, after which a change that a quick survey missed fails the rollback by name.
 
-**Cost.** Large. A superstep with an inner loop took about 20 µs beside constant data. It now takes 240 ms beside a writeable GiB,
-and 110 ms beside 100,000 dicts (`bench/languages/variables.py array`, and `objects`). A warning names such a variable. A name
-with `_`, or a read-only flag, ends the cost. Having the kernel report writes would help only arrays, and was not built.
+**Cost.** A superstep with an inner loop took about 20 µs beside constant data. This made it 240 ms beside a writeable GiB,
+and 110 ms beside 100,000 dicts (`bench/languages/variables.py array`, and `objects`). So the kernel now reports writes to large
+resting arrays (`write_watch.cpp`), which gives 45 µs. Full surveys still read them. Before Linux 6.7, where `userfaultfd` is
+forbidden, and for dicts, the cost remains, and a warning names the variable. `mprotect` would fail a `read` into the array.
 
 **Test.** `test_an_accumulator_that_is_cleared_after_its_loop_is_restored` in `tests/languages/test_python_objects.py`.
 

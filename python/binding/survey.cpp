@@ -56,11 +56,20 @@ std::size_t first_slot(py::handle object, std::size_t slots) {
          (slots - 1);
 }
 
-bool is_read_only(const Survey::Entry& entry) {
-  return entry.kind == Kind::kArray && entry.bytes > 0 && entry.items.all().empty() &&
-         entry.attributes.all().empty() &&
-         !py::reinterpret_borrow<py::array>(entry.object).writeable() &&
-         !py::tuple(entry.form)[3].cast<bool>();
+std::uint64_t digest_of_form(const py::array& array) {
+  const std::size_t size = array.ndim() * sizeof(py::ssize_t);
+  const std::uint64_t seed =
+      reinterpret_cast<std::uintptr_t>(array.dtype().ptr()) + (array.writeable() ? 1 : 0);
+  return XXH3_64bits_withSeed(array.strides(), size,
+                              XXH3_64bits_withSeed(array.shape(), size, seed));
+}
+
+bool is_untouched(const Survey::Entry& entry, const WriteWatch& writes) {
+  const std::span cells = entry.own_cells();
+  if (cells.empty()) return false;
+  const auto array = py::reinterpret_borrow<py::array>(entry.object);
+  return digest_of_form(array) == entry.form_digest &&
+         (!array.writeable() || (array.owndata() && writes.is_unwritten(cells)));
 }
 
 }  // namespace
@@ -119,6 +128,13 @@ bool Parts::operator==(const Parts& other) const {
          (store_ == other.store_ || std::ranges::equal(all(), other.all(), is_same));
 }
 
+std::span<const std::byte> Survey::Entry::own_cells() const {
+  if (kind != Kind::kArray || bytes == 0 || !items.all().empty() || !attributes.all().empty())
+    return {};
+  const auto array = py::reinterpret_borrow<py::array>(object);
+  return {static_cast<const std::byte*>(array.data()), bytes};
+}
+
 // What a sampled object was asked for says more than its bytes, which count its uses too.
 bool Survey::Entry::is_like(const Entry& other) const {
   if (!(items == other.items && attributes == other.attributes && has_form_of(other) &&
@@ -135,8 +151,8 @@ bool Survey::Entry::has_form_of(const Entry& other) const {
 
 class Survey::Walker {
  public:
-  Walker(Survey& survey, ObjectKinds& kinds, const Survey* last, bool trusts_only_read_only)
-      : survey_(survey), kinds_(kinds), last_(last), trusts_only_read_only_(trusts_only_read_only) {
+  Walker(Survey& survey, ObjectKinds& kinds, const Survey* last, const WriteWatch* writes)
+      : survey_(survey), kinds_(kinds), last_(last), writes_(writes) {
     const std::size_t expected =
         last != nullptr ? std::min<std::size_t>(last->entries.size(), 100) : 0;
     survey.entries.reserve(expected + 8);
@@ -160,7 +176,8 @@ class Survey::Walker {
     std::uint32_t& slot = slot_of(object);
     if (slot != 0) return;
     const Entry* trusted = survey_.full_ ? survey_.full_->find_own(object) : nullptr;
-    if (trusted != nullptr && trusted->rests && (!trusts_only_read_only_ || is_read_only(*trusted)))
+    if (trusted != nullptr && trusted->rests &&
+        (writes_ == nullptr || is_untouched(*trusted, *writes_)))
       return;
     survey_.entries.push_back({.object = kinds_.hold(object),
                                .type = py::type::of(object),
@@ -356,20 +373,13 @@ class Survey::Walker {
   }
 
   void read_form(Entry& entry, const py::array& array) const {
-    const py::dtype dtype = array.dtype();
-    const std::size_t size = array.ndim() * sizeof(py::ssize_t);
-    const std::uint64_t seed =
-        reinterpret_cast<std::uintptr_t>(dtype.ptr()) + (array.writeable() ? 1 : 0);
     const auto each = [&](const py::ssize_t* first) {
       return py::tuple(py::cast(std::vector(first, first + array.ndim())));
     };
-    set_form(entry,
-             XXH3_64bits_withSeed(array.strides(), size,
-                                  XXH3_64bits_withSeed(array.shape(), size, seed)),
-             [&] {
-               return py::make_tuple(each(array.shape()), dtype, each(array.strides()),
-                                     array.writeable());
-             });
+    set_form(entry, digest_of_form(array), [&] {
+      return py::make_tuple(each(array.shape()), array.dtype(), each(array.strides()),
+                            array.writeable());
+    });
   }
 
   void set_form(Entry& entry, std::uint64_t digest, const auto& make) const {
@@ -428,16 +438,16 @@ class Survey::Walker {
   Survey& survey_;
   ObjectKinds& kinds_;
   const Survey* last_;
-  bool trusts_only_read_only_;
+  const WriteWatch* writes_;
   const Entry* before_ = nullptr;  // of the object that is being read
   std::size_t done_ = 0;
   Pointers pointers_;
 };
 
 Survey::Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Survey> full,
-               std::span<const py::object> lively, bool trusts_only_read_only)
+               std::span<const py::object> lively, const WriteWatch* writes)
     : full_(std::move(full)) {
-  Walker walker(*this, kinds, last, trusts_only_read_only);
+  Walker walker(*this, kinds, last, writes);
   walker.add_frames();
   for (const py::handle names : kinds.programs_modules()) walker.add(names, 0, Kind::kNames);
   for (const py::handle root : kinds.hidden_roots()) walker.add(root, 0);
@@ -516,6 +526,7 @@ void bind_survey(py::module_& module) {
            [](const Entry& self) {
              return std::vector(self.items.followed().begin(), self.items.followed().end());
            })
+      .def("is_like", &Entry::is_like)
       .def("has_items_of",
            [](const Entry& self, const Entry& other) { return self.items == other.items; })
       .def("has_content_of",

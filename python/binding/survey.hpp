@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "object_kinds.hpp"
+#include "write_watch.hpp"
 
 namespace polder::python {
 
@@ -48,14 +49,15 @@ class Survey {
     std::size_t finder = 0;       // the entry through which it was reached, counted from 1
     bool rests = false;           // so that a quick survey leaves it out
 
+    std::span<const std::byte> own_cells() const;  // of an array that holds nothing else
     bool is_like(const Entry& other) const;
     bool has_form_of(const Entry& other) const;
   };
 
   // A quick one takes the resting entries of a `full` one on trust. It finds what `lively` objects
-  // reach, even through those.
+  // reach, even through those. With `writes`, it trusts only read-only and unwritten arrays.
   Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Survey> full = {},
-         std::span<const py::object> lively = {}, bool trusts_only_read_only = false);
+         std::span<const py::object> lively = {}, const WriteWatch* writes = nullptr);
 
   const Entry* find(py::handle object) const;
   const Survey* trusted() const { return full_.get(); }

@@ -12,6 +12,8 @@ constexpr int kShareOfTime = 100;
 constexpr std::chrono::seconds kMostTimeSaved{5};
 constexpr std::chrono::seconds kNoticeable{5};
 
+constexpr std::size_t kLeastBytesForKernel = 256 << 10;
+
 // In about nanoseconds.
 constexpr std::size_t kHeaviestWatched = 2'000;
 constexpr std::size_t kAllWatched = 10'000;
@@ -30,9 +32,11 @@ std::shared_ptr<Survey> Surveyor::take(Care care,
                                        std::span<const std::shared_ptr<Survey>> baselines) {
   const Clock::time_point start = Clock::now();
   const bool is_full = care == Care::kFull || !has_resting_ || start >= next_full_;
-  auto survey = is_full ? std::make_shared<Survey>(kinds_, last_.get())
-                        : std::make_shared<Survey>(kinds_, last_.get(), last_full_, lively_,
-                                                   care == Care::kAllWriteable);
+  if (is_full) watch_resting();
+  auto survey = is_full
+                    ? std::make_shared<Survey>(kinds_, last_.get())
+                    : std::make_shared<Survey>(kinds_, last_.get(), last_full_, lively_,
+                                               care == Care::kAllWriteable ? &writes_ : nullptr);
   copy_contents(*survey, baselines);
   last_ = survey;
   if (!is_full && care == Care::kAllWriteable) wake_changed(*survey);
@@ -60,6 +64,14 @@ void Surveyor::forget() {
   last_ = last_full_ = nullptr;
   has_resting_ = false;
   lively_.clear();
+}
+
+void Surveyor::watch_resting() {
+  writes_.forget();
+  if (!has_resting_) return;
+  for (const Entry& entry : last_full_->entries) {
+    if (entry.rests && entry.bytes >= kLeastBytesForKernel) writes_.watch(entry.own_cells());
+  }
 }
 
 void Surveyor::choose_resting(Survey& survey) {

@@ -14,7 +14,7 @@ class Surveyor {
  public:
   enum class Care : std::uint8_t {
     kFull,
-    kAllWriteable,  // takes only read-only arrays on trust
+    kAllWriteable,  // takes on trust only arrays that are read-only, or that nothing has written
     kAsTimeAllows,
     kOptional  // the same, and it counts against has_spare_time(), which is another hundredth
   };
@@ -29,11 +29,13 @@ class Surveyor {
  private:
   using Clock = std::chrono::steady_clock;
 
+  void watch_resting();
   void choose_resting(Survey& survey);
   void wake_changed(const Survey& survey);
   void copy_contents(Survey& survey, std::span<const std::shared_ptr<Survey>> baselines);
 
   ObjectKinds kinds_;
+  WriteWatch writes_;  // since just before the last full survey
   std::shared_ptr<Survey> last_;
   std::shared_ptr<Survey> last_full_;
   bool has_resting_ = false;

@@ -15,6 +15,16 @@ from typing import Any, Optional
 _CHUNK = 1 << 20
 # The module that opens each, and the attribute that has the file beneath.
 _PACKED = {"gzip": "myfileobj", "bz2": "_fp", "lzma": "_fp"}
+_WRAPPED = {
+    ("_io", "TextIOWrapper"): "buffer",
+    ("_io", "BufferedReader"): "raw",
+    ("_io", "BufferedRandom"): "raw",
+    ("gzip", "GzipFile"): "fileobj",
+    ("bz2", "BZ2File"): "_fp",
+    ("lzma", "LZMAFile"): "_fp",
+    ("compression.zstd._zstdfile", "ZstdFile"): "_fp",
+}
+_BYTES_TO_DECODE = 96  # the first bit of that field
 
 
 def parts_of(file: Any) -> tuple[Any, ...]:
@@ -26,6 +36,49 @@ def parts_of(file: Any) -> tuple[Any, ...]:
         return _place_in(file), _way_to_open(file)
     except (OSError, ValueError):
         return (None,)
+
+
+def put_places(saved: list[tuple[Any, list[Any]]], known: list[Any]) -> None:
+    """A wrapper has read ahead, so a seek in the file beneath would spoil its place."""
+    wrapped = {id(inner) for file, parts in saved if parts for inner in _beneath(file)}
+    # One of these would have moved too, had the program itself moved the file beneath.
+    wrapped |= {
+        id(inner)
+        for file in known
+        if type(file).__module__ == "_io" and any(parts_of(file))
+        for inner in _beneath(file)
+    }
+    for file, parts in saved:
+        if not parts or id(file) not in wrapped:
+            put_place(file, parts)
+    ends = {id(file): parts[0] for file, parts in saved if parts}
+    for file, parts in saved:
+        if parts and isinstance(file, io.TextIOWrapper) and id(file.buffer) in ends:
+            _read_ahead(file, int(ends[id(file.buffer)]))
+
+
+def _beneath(file: Any) -> list[Any]:
+    """The files that it reads through, and whose places it takes for its own."""
+    names = (_WRAPPED.get((cls.__module__, cls.__name__)) for cls in type(file).__mro__)
+    inner = getattr(file, name, None) if (name := next(filter(None, names), None)) else None
+    return [] if inner is None else [inner, *_beneath(inner)]
+
+
+def _read_ahead(text: Any, end: int) -> None:
+    """Until its buffer stands there. Within a character's bytes, a field of its place says how many
+    a seek decodes. Anywhere else a seek decodes none, and a line of no length takes a chunk."""
+    if type(text.buffer) not in (io.BufferedReader, io.FileIO):
+        return
+    place = text.tell()
+    ahead = end - place % 2**64
+    if (more := ahead - (place >> _BYTES_TO_DECODE) % 2**32) <= 0:
+        return
+    text.seek(0, os.SEEK_END)  # which empties the buffer, so that it gives a whole chunk
+    text.seek(place + (more << _BYTES_TO_DECODE))
+    if text.buffer.tell() < end:
+        usual, text._CHUNK_SIZE = text._CHUNK_SIZE, ahead
+        text.readline(0)
+        text._CHUNK_SIZE = usual
 
 
 def put_place(file: Any, parts: list[Any]) -> None:

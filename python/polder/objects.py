@@ -74,7 +74,7 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
 
 
 def put_parts(thing: Any, parts: list[Any]) -> None:
-    """Of any kind whose items can change, but for sets."""
+    """Of any kind whose items can change, but for sets and files."""
     if kinds.kind_of(type(thing)) == kinds.PICKLED:
         containers.put_together(thing, parts)
     elif isinstance(thing, list):
@@ -105,8 +105,6 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
         np.random.SeedSequence.__init__(thing, **pickle.loads(parts[0]))
     elif isinstance(thing, random.Random):
         thing.setstate((*pickle.loads(parts[0]), getattr(thing, "gauss_next")))
-    elif kinds.kind_of(type(thing)) == kinds.FILE:
-        files.put_place(thing, parts)
     elif structs.is_struct(type(thing)):
         structs.put_parts(thing, parts)
 

@@ -63,6 +63,7 @@ class Paths:
         self._known: dict[int, Path] = {}
         self._members: dict[int, dict[str, list[Any]]] = {}
         self._former_items: dict[int, list[Any]] = {}
+        self._values: dict[int, dict[Any, Any]] = {}
         self._has_seen_all = False
         self._search = self._all()
 
@@ -100,16 +101,20 @@ class Paths:
                 thing = self._step_through(thing, how, key)
             elif how == "part" and not entry and isinstance(thing, np.ndarray):
                 thing = thing.base  # of a view that only a pickle makes
-            elif not entry or how == "?" or (how == "[" and not dict.__contains__(thing, key)):
+            elif (
+                not entry
+                or how == "?"
+                or (how == "[" and not dict.__contains__(self._dict(entry, key), key))
+            ):
                 raise IndexError(describe(path))
             elif how == "part":
                 if id(thing) not in self._former_items:
                     self._former_items[id(thing)] = saves_of_0_4.state_of(entry)[0]
                 thing = self._former_items[id(thing)][key]
             elif how == "type":
-                thing = type(thing)
+                thing = entry.type
             elif how == "[":
-                thing = dict.__getitem__(thing, key)
+                thing = dict.__getitem__(self._dict(entry, key), key)
             elif how == "in":
                 thing = self._member(thing, entry.items, key)
             else:
@@ -117,14 +122,20 @@ class Paths:
             entry = None
         return thing
 
+    def _dict(self, entry: _core.Entry, key: Any) -> Any:
+        if not is_mere_value(key):  # in a save of 0.4.0, which changes nothing early
+            return entry.object
+        if id(entry.object) not in self._values:
+            self._values[id(entry.object)] = _with_plain_keys(entry.items())
+        return self._values[id(entry.object)]
+
     def _step_through(self, lost: Lost, how: str, key: Any) -> Any:
         if lost._names is None or how == "part":
             raise LostOnTheWay(lost._what)
         if how == "in":
             return self._member(lost, lost._items.copy, key)
         if how == "[":
-            pairs = zip(lost._items[::2], lost._items[1::2])
-            return {each: value for each, value in pairs if is_mere_value(each)}[key]
+            return _with_plain_keys(lost._items)[key]
         return lost._items[key] if how in ("at", "#") else lost._names[key or "__class__"]
 
     def _member(self, owner: object, members: Callable[[], list[Any]], mark: str) -> Any:
@@ -196,6 +207,10 @@ def is_mere_value(key: object) -> bool:
     if type(key) is tuple:
         return all(map(is_mere_value, key))
     return type(key) in (str, int) or kinds.kind_of(type(key)) == kinds.VALUE
+
+
+def _with_plain_keys(items: list[Any]) -> dict[Any, Any]:
+    return {key: value for key, value in zip(items[::2], items[1::2]) if is_mere_value(key)}
 
 
 def _step_to_item(entry: _core.Entry, at: int) -> tuple[str, Any]:

@@ -8,16 +8,16 @@ import pickle
 import sys
 import traceback
 import types
-import weakref
-from typing import TYPE_CHECKING, Any, Iterator, NamedTuple, Optional
+from typing import TYPE_CHECKING, Any, Iterator, Optional
 
 import numpy as np
 
-from polder import _core, buffers, containers, imports, kinds, makers, objects, saves_of_0_4
+from polder import _core, buffers, containers, imports, kinds, makers, saves_of_0_4
 from polder.changes import Change
 from polder.constants import Constant
 from polder.lost import NO_WAY, TOO_LATE, Lost
-from polder.paths import LostOnTheWay, Paths, describe, frame_keys, is_mere_value
+from polder.paths import LostOnTheWay, Paths, describe, frame_keys
+from polder.putting import Deed, put_all
 from polder.saving import HEAD, no_collections
 
 if TYPE_CHECKING:
@@ -33,15 +33,9 @@ _FORMER_MAKERS = {
 }
 
 
-class _Deed(NamedTuple):
-    thing: Any
-    change: Change
-    is_new: bool
-
-
 def restore(opened: _core.Survey, saved: bytes, guard: LoopGuard) -> None:
-    """Called from the frame that has opened the loop. It changes nothing until all paths have been
-    followed."""
+    """Called from the frame that has opened the loop. Paths are followed in `opened`, so no change
+    leads one astray."""
     is_of_0_4 = not saved.startswith(HEAD)
     if is_of_0_4 and not np.__version__.startswith("1."):
         if opened.of_kind(kinds.ARRAY):
@@ -49,9 +43,7 @@ def restore(opened: _core.Survey, saved: bytes, guard: LoopGuard) -> None:
     try:
         with no_collections(), contextlib.closing(Paths(opened)) as paths:
             deeds = list(_Reader(saved, paths, guard).deeds(sys._getframe(1)))
-            for deed in deeds:
-                _put_own_state(deed, guard)
-            _Items(deeds, is_of_0_4).put_all()
+            put_all(deeds, opened, guard, is_of_0_4)
             if tables := [each.thing for each in deeds if kinds.is_table(type(each.thing))]:
                 earlier = [it for it in opened.of_kind(kinds.PICKLED) if kinds.is_table(type(it))]
                 containers.link_tables(earlier + tables)
@@ -70,8 +62,10 @@ class _Reader(pickle.Unpickler):
         self._paths, self._guard = paths, guard
         self._imported: Optional[Paths] = None
         self._made: dict[bytes, Any] = {}
+        # A survey holds these weakly, and an early change may drop one that a path still needs.
+        self._held = [*map(paths.survey.of_kind, (kinds.PLAIN, kinds.FILE, kinds.OPAQUE))]
 
-    def deeds(self, caller: types.FrameType) -> Iterator[_Deed]:
+    def deeds(self, caller: types.FrameType) -> Iterator[Deed]:
         stack = [frame for frame, _ in traceback.walk_stack(caller)][::-1]
         frames = [frame for frame in stack if kinds.has_variables(frame.f_globals)]
         keys = frame_keys(frame.f_code for frame in frames)
@@ -101,13 +95,11 @@ class _Reader(pickle.Unpickler):
                 if thing._what.endswith(TOO_LATE):
                     self._refuse_way_through(thing._what)
                 if not self._is_of_0_4 and (is_new or thing._names is not None):
-                    yield _Deed(thing, change, is_new)
+                    yield Deed(thing, change, is_new)
             elif self._is_of_0_4:
-                yield _Deed(thing, saves_of_0_4.upgraded(thing, change, is_new), is_new)
+                yield Deed(thing, saves_of_0_4.upgraded(thing, change, is_new), is_new)
             else:
-                yield _Deed(
-                    thing, _without_later_names(thing, change) if is_new else change, is_new
-                )
+                yield Deed(thing, _without_later_names(thing, change) if is_new else change, is_new)
 
     def _refuse_way_through(self, what: str) -> None:
         """The changed object may have other names, by which the program goes on to use it."""
@@ -160,95 +152,3 @@ def _without_later_names(thing: Any, change: Change) -> Change:
         return change
     later = kinds.attributes_of(thing).keys() - change.assigned.keys()
     return change._replace(deleted=list(later - (kinds.unsaved_in(type(thing)) or set())))
-
-
-def _put_own_state(deed: _Deed, guard: LoopGuard) -> None:
-    """All but its items."""
-    thing, change, is_new = deed
-    if type(thing) is Lost:
-        items = thing._items if change.items is None else change.items
-        vars(thing).update(_names=(thing._names or {}) | change.assigned, _items=items)
-        return
-    if change.form and isinstance(thing, np.ndarray):
-        buffers.put_form(thing, change.form)
-    if change.cells is not None:
-        buffers.put_cells(thing, change.cells)
-    assigned = {
-        key: value
-        for key, value in change.assigned.items()
-        if not _is_made_again(thing, key, value, is_new)
-    }
-    deleted = [*change.deleted, *assigned] if is_new else change.deleted  # for their order
-    if isinstance(thing, types.FrameType) and sys.version_info >= (3, 13):
-        why = ", which it has deleted, and which this version of Python lets no rollback delete"
-        assigned, deleted = {key: Lost(guard, f"`{key}`{why}") for key in deleted} | assigned, []
-    if assigned or deleted:
-        objects.put_names(thing, assigned, deleted)
-
-
-class _Items:
-    """Puts items back in an order in which a key is whole before a set or a dict asks for its hash,
-    and all else before a library's container is put together."""
-
-    def __init__(self, deeds: list[_Deed], is_of_0_4: bool):
-        self._is_of_0_4 = is_of_0_4
-        self._waiting = {
-            id(each.thing): each
-            for each in deeds
-            if each.change.items is not None and type(each.thing) is not Lost
-        }
-        self._whole: set[int] = set()
-
-    def put_all(self) -> None:
-        def rank(deed: _Deed) -> int:
-            is_librarys = kinds.kind_of(type(deed.thing)) == kinds.PICKLED
-            return 2 if is_librarys else isinstance(deed.thing, (dict, set, frozenset))
-
-        for deed in sorted(self._waiting.values(), key=rank):
-            self._put(deed.thing)
-
-    def _put(self, thing: Any) -> None:
-        if id(thing) not in self._waiting:
-            return
-        change = self._waiting.pop(id(thing)).change
-        items = change.items or []
-        if issubclass(type(thing), (dict, set, frozenset)):
-            for key in items[:: 1 + isinstance(thing, dict)]:
-                self._make_whole(key)
-        if isinstance(thing, (set, frozenset)):
-            _core.put_set(thing, items, change.form or b"")
-        elif not (self._is_of_0_4 and saves_of_0_4.put_together(thing, items)):
-            objects.put_parts(thing, items)
-
-    def _make_whole(self, key: Any) -> None:
-        """Only what has a hash of its own, or a dict with plain keys, can enter that of the key."""
-        open_ends = [key]
-        while open_ends:
-            cls = type(part := open_ends.pop())
-            is_leaf = kinds.kind_of(cls) == kinds.VALUE or cls.__hash__ is object.__hash__
-            if is_leaf or cls is Lost or id(part) in self._whole:
-                continue
-            self._whole.add(id(part))
-            if isinstance(part, frozenset) or isinstance(part, dict) and self._has_plain_keys(part):
-                self._put(part)
-            open_ends += kinds.attributes_of(part).values()
-            open_ends += (
-                part
-                if isinstance(part, tuple)
-                else [part()]
-                if isinstance(part, weakref.ref)
-                else ()
-            )
-
-    def _has_plain_keys(self, mapping: Any) -> bool:
-        deed = self._waiting.get(id(mapping))
-        return bool(deed and all(map(is_mere_value, (deed.change.items or [])[::2])))
-
-
-def _is_made_again(thing: Any, name: Any, value: object, is_new: bool) -> bool:
-    """An attribute may have joined `__unsaved__` since the save. A class that pickles itself makes
-    again what has no pickle."""
-    if name in kinds.listed_as_unsaved(thing if isinstance(thing, type) else type(thing)):
-        return True
-    has_no_pickle = isinstance(value, Lost) and NO_WAY in value._what
-    return has_no_pickle and is_new and name in kinds.attributes_of(thing)

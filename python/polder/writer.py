@@ -19,9 +19,11 @@ from typing import TYPE_CHECKING, Any, Optional
 import numpy as np
 
 from polder import _core, buffers, constants, containers, files, kinds, makers, objects, structs
-from polder.changes import Change
+from polder.changes import Change, change_between
+from polder.early_parts import Call, EarlyParts
 from polder.lost import NO_WAY, Lost
 from polder.paths import Path, Paths, is_ordered, pairs_in
+from polder.putting import put_early
 
 if TYPE_CHECKING:
     from polder.loop_guard import LoopGuard
@@ -62,6 +64,7 @@ class Writer(pickle.Pickler):
         self._new: list[tuple[_core.Entry, bool]] = []  # and whether it is lost
         self.imported: Optional[Paths] = None  # within the modules that the loop has imported
         self.name = ""  # of the variable that is being written
+        self._early = EarlyParts(now)
         self._lost: Optional[Lost] = None  # for a part of it that cannot be made again
 
     def write(self, where: Path | list[Any], name: str, change: object) -> None:
@@ -69,14 +72,35 @@ class Writer(pickle.Pickler):
         self.dump((where, change))
         while self._new:
             entry, is_lost = self._new.pop()
-            names = pairs_in(entry.attributes())
-            if is_lost and self._now.find(entry.type):
-                names["__class__"] = entry.type
-            has_items = is_lost or entry.kind != kinds.ARRAY or entry.form[1].kind in "OT"
-            has_items &= entry.kind != kinds.PLAIN or kinds.compiled_base(entry.type) is not object
-            items = self._items_of(entry) if has_items else None
-            self.dump(([entry.object], Change(names, [], items, None, entry.form)))
+            self.dump(([entry.object], self._state_of(entry, is_lost)))
         self.name = ""
+
+    def _state_of(self, entry: _core.Entry, is_lost: bool = False) -> Change:
+        names = pairs_in(entry.attributes())
+        if is_lost and self._now.find(entry.type):
+            names["__class__"] = entry.type
+        has_items = is_lost or entry.kind != kinds.ARRAY or entry.form[1].kind in "OT"
+        has_items &= entry.kind != kinds.PLAIN or kinds.compiled_base(entry.type) is not object
+        return Change(names, [], self._items_of(entry) if has_items else None, None, entry.form)
+
+    def _whole(self, value: Any) -> Any:
+        return self._early.whole(value, self._filling)
+
+    def _filling(self, entry: _core.Entry) -> Optional[Call]:
+        """None if it is whole as it loads, or never will be."""
+        thing, old = entry.object, self._paths.survey.find(entry.object)
+        if entry.type in (tuple, Lost) or entry.bytes > self.most_bytes:
+            return None
+        if not old:
+            is_bare = (
+                entry.kind != kinds.PLAIN or entry.items() or kinds.is_made_from_survey(entry.type)
+            )
+            is_made = is_bare and self._stands_as(thing) in ("", "empty", "vars")
+            return Call(put_early, (thing, self._state_of(entry), True)) if is_made else None
+        if entry.is_like(old) or old.kind != entry.kind or issubclass(entry.type, kinds.WEAK):
+            return None
+        is_known = objects.can_take(old, entry) and self._stands_as(thing) == "path"
+        return Call(put_early, (thing, change_between(old, entry), False)) if is_known else None
 
     def has_written(self, thing: object) -> bool:
         return id(thing) in self._ids
@@ -94,6 +118,8 @@ class Writer(pickle.Pickler):
 
     def persistent_id(self, thing: Any) -> Optional[bytes]:
         if type(thing) in _ATOMS and thing == thing:  # a NaN is found only by its identity
+            return None
+        if type(thing) is Call:
             return None
         if id(thing) not in self._ids:
             stand_in = self._stand_in(thing)
@@ -206,6 +232,8 @@ class Writer(pickle.Pickler):
 
     def reducer_override(self, thing: Any) -> Any:
         """Many have a pickle that does not load. That must not fail a program that drops them."""
+        if type(thing) is Call:
+            return thing.reduced
         entry = self._now.find(thing)
         if type(thing) in weakref.ProxyTypes:
             return makers.proxy, tuple(entry.items()) if entry else objects.parts_of(thing)
@@ -269,17 +297,21 @@ class Writer(pickle.Pickler):
         ):
             return NotImplemented
         reduced: Any = thing.__reduce_ex__(5)
-        if isinstance(reduced, str) or any(part is not None for part in reduced[3:]):
+        if isinstance(reduced, str):
             return NotImplemented
         make, arguments, state = (*reduced, None)[:3]
-        return (
-            makers.made_or_lost,
-            (self._lost, make, *arguments),
-            state,
-            None,
-            None,
-            makers.set_state,
-        )
+        if hasattr(type(thing), "__setstate__") or not self._now.find(thing) or reduced[5:]:
+            state = self._whole(state)
+        if any(part is not None for part in reduced[3:]):
+            is_checked = getattr(make, "__name__", "") == "__newobj_ex__"  # by pickle itself
+            return (
+                make,
+                arguments if is_checked else (*map(self._whole, arguments),),
+                state,
+                *reduced[3:],
+            )
+        made = makers.made_or_lost, (self._lost, make, *map(self._whole, arguments))
+        return *made, state, None, None, makers.set_state
 
 
 def _is_array_type(cls: Any) -> bool:

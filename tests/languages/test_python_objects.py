@@ -53,6 +53,21 @@ class Bunch(dict):
     def __init__(self):
         self.__dict__ = self
 
+class Filter:
+    def __init__(self, weights):
+        self.weights, gain = weights, repr(weights)
+        self.apply = lambda: gain
+
+    def __getstate__(self):
+        return {"weights": self.weights}
+
+    def __setstate__(self, state):
+        self.__init__(state["weights"])
+
+class ReducedFilter(Filter):
+    def __reduce__(self):
+        return ReducedFilter, (self.weights,)
+
 class Clock(ctypes.Structure):
     _fields_ = [("time", ctypes.c_double), ("name", ctypes.c_char_p)]
 """
@@ -146,6 +161,47 @@ CASES = {
         "from xml.etree import ElementTree as t; x = t.Element('a'); y = t.SubElement(x, 'b')",
         "t.SubElement(y, 'c')",
         "len(x[0])",
+    ),
+    "own pickle": (
+        "x = None",
+        "x = x or Filter([{1: [2]}, {3}, (collections.deque([4]), Lake(5, [6]))])",
+        "x.apply()",
+    ),
+    "own pickle of a named list": (
+        "w = x = y = None",
+        "w = w or [1, [2]]; x = x or ReducedFilter(w); y = y or Filter(w)",
+        "x.apply(), y.apply(), w is x.weights is y.weights",
+    ),
+    "own pickle of older parts": (
+        "w = {0: np.zeros(1), 1: Lake(), 2: Lake(2)}; x = y = None",
+        "y = y or w.pop(2); w[0][0] = w[1].level = 7; x = x or Filter(w)",
+        "x.apply(), y",
+    ),
+    "own pickle in a cycle": (
+        "x = []",
+        "x.append(Filter([n])); x[-1].weights = x",
+        "len(x), all(y.weights is x for y in x)",
+    ),
+    "text and its buffer": (
+        "x = open('rain', encoding='utf-8'); y = x.buffer; z = y.raw",
+        "[x.readline() for _ in range(333)]",
+        "y.tell(), x.read()",
+    ),
+    "text and its buffer after next": (
+        "y = open('rain', 'rb'); x = io.TextIOWrapper(y, 'utf-8')",
+        "[next(x) for _ in range(333)]",
+        "y.tell(), x.read()",
+    ),
+    "buffer after a header": (
+        "y = open('rain', 'rb'); x = io.TextIOWrapper(y, 'latin-1'); x.readline()",
+        "y.read(3)",
+        "y.read(99)",
+    ),
+    "buffer and its raw file": ("x = open('rain', 'rb'); y = x.raw", "x.read(3333)", "x.read()"),
+    "gzip and its file": (
+        "x = gzip.open('rain.gz'); y = x.fileobj; v = open('rain.gz', 'rb'); w = gzip.open(v)",
+        "x.read(3), w.read(3)",
+        "x.read(), w.read()",
     ),
     "gzip": ("x = gzip.open('rain.gz')", "x.read(3)", "x.read(9)"),
     "zip": ("x = zipfile.ZipFile('rain.zip').open('rain')", "x.read(3)", "x.read(9)"),
@@ -263,10 +319,11 @@ def test_a_lost_value_hides_no_change_of_a_later_loop(stop_and_resume, make):
     assert (result.status, result.stdout) == (0, "[3.]\n" * 2), result.stderr
 
 
-def test_an_accumulator_that_is_cleared_after_its_loop_is_restored(stop_and_resume):
+@pytest.mark.parametrize("cells", [10_000, 5_000_000])
+def test_an_accumulator_that_is_cleared_after_its_loop_is_restored(stop_and_resume, cells):
     """The constant array uses up the time for looks at what has never changed."""
-    body = """
-        table, flux, totals = np.ones(2**24), np.zeros(10_000), []
+    body = f"""
+        table, flux, totals = np.ones(2**24), np.zeros({cells}), []
         for year in job.supersteps(12):
             for step in job.supersteps(2):
                 flux += year.number == 11
@@ -373,4 +430,4 @@ def test_a_job_that_0_4_0_stopped_resumes(start_job, tmp_path):
     job = start_job(options, *command, directory=directory, env=PYTHON_ENV, prefix=prefix)
     result = job.finish()
     assert (result.status, result.stdout) == (0, expected), result.stderr
-    assert "superstep 61" in result.stderr
+    assert [each["superstep"] for each in job.events() if each["kind"] == "plan"] == [61]

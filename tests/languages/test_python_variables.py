@@ -14,7 +14,7 @@ from scripted import PYTHON, PYTHON_ENV, script
 HELPERS = """
 import collections, dataclasses, enum, fractions, functools, hashlib, io, itertools, logging
 import os, random, threading, time, types, warnings
-warnings.filterwarnings("ignore", "Setting the (shape|dtype) on a NumPy array")
+warnings.filterwarnings("ignore", "Setting the (shape|dtype) on a NumPy array", module="__main__")
 class Model:
     made = 0
     def __init__(self):

@@ -22,6 +22,13 @@ std::optional<std::string> saved_blob(Worker& worker);
 // Ends every keep of that variable, where Worker::release ends one.
 void release_wholly(Worker& worker, const void* variable);
 
+// For a language that hands an array over element by element.
+void keep_piece(Worker& worker, std::span<std::byte> element);
+void release_piece(Worker& worker, std::span<std::byte> element);
+
+// For a language that cannot tell a call's line: the program's code that opens the next loop.
+void note_opener(Worker& worker, const void* code);
+
 bool is_on_way_back_in(Worker& worker);
 
 // Whether the user has said, by `--accept-incomplete-save`, that no result depends on what the save

@@ -186,14 +186,6 @@ module polder
       integer(c_int), value :: root
     end subroutine
 
-    subroutine polder_keep(variable) bind(c, name='polder_f_keep')
-      type(*), target :: variable(..)
-    end subroutine
-
-    subroutine polder_release(variable) bind(c, name='polder_f_release')
-      type(*), target :: variable(..)
-    end subroutine
-
     subroutine polder_f_observe(step, values) bind(c)
       import
       type(polder_step), intent(in) :: step
@@ -242,9 +234,186 @@ module polder
     end subroutine
   end interface
 
+  ! An allocatable array of these types and ranks is followed wherever it goes. Any other variable
+  ! is kept where it lies. Only an elemental procedure may take those under the same name.
+  interface polder_keep
+    impure elemental subroutine polder_keep_element(variable)
+      class(*), target, intent(inout) :: variable
+    end subroutine
+    subroutine polder_keep_int32_1(variable)
+      integer(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_int32_2(variable)
+      integer(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_int32_3(variable)
+      integer(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_int64_1(variable)
+      integer(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_int64_2(variable)
+      integer(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_int64_3(variable)
+      integer(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_real32_1(variable)
+      real(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_real32_2(variable)
+      real(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_real32_3(variable)
+      real(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_real64_1(variable)
+      real(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_real64_2(variable)
+      real(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_real64_3(variable)
+      real(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_complex32_1(variable)
+      complex(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_complex32_2(variable)
+      complex(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_complex32_3(variable)
+      complex(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_complex64_1(variable)
+      complex(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_complex64_2(variable)
+      complex(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_complex64_3(variable)
+      complex(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_logical32_1(variable)
+      logical(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_keep_logical32_2(variable)
+      logical(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_keep_logical32_3(variable)
+      logical(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+  end interface
+
+  ! An abstract interface cannot serve both: gfortran 12 then passes wrong arguments.
+  interface polder_release
+    impure elemental subroutine polder_release_element(variable)
+      class(*), target, intent(inout) :: variable
+    end subroutine
+    subroutine polder_release_int32_1(variable)
+      integer(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_int32_2(variable)
+      integer(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_int32_3(variable)
+      integer(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_int64_1(variable)
+      integer(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_int64_2(variable)
+      integer(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_int64_3(variable)
+      integer(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_real32_1(variable)
+      real(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_real32_2(variable)
+      real(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_real32_3(variable)
+      real(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_real64_1(variable)
+      real(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_real64_2(variable)
+      real(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_real64_3(variable)
+      real(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_complex32_1(variable)
+      complex(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_complex32_2(variable)
+      complex(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_complex32_3(variable)
+      complex(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_complex64_1(variable)
+      complex(8), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_complex64_2(variable)
+      complex(8), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_complex64_3(variable)
+      complex(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_logical32_1(variable)
+      logical(4), allocatable, target :: variable(:)
+    end subroutine
+    subroutine polder_release_logical32_2(variable)
+      logical(4), allocatable, target :: variable(:, :)
+    end subroutine
+    subroutine polder_release_logical32_3(variable)
+      logical(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+  end interface
+
+  ! These have a procedure for each rank of `values`, so that the compiler refuses an array that is
+  ! declared v(*). As the program runs, nothing tells such an array from an empty or a short one.
+
+  ! One cell, or the box that starts at `at` and has the shape of `values`.
+  interface polder_read
+    procedure polder_read_0, polder_read_1, polder_read_2, polder_read_3
+  end interface
+
+  interface polder_write
+    procedure polder_write_0, polder_write_1, polder_write_2, polder_write_3
+  end interface
+
+  ! points(:, i) is the place of values(i).
+  interface polder_gather
+    procedure polder_gather_0, polder_gather_1, polder_gather_2, polder_gather_3
+  end interface
+
+  interface polder_scatter
+    procedure polder_scatter_0, polder_scatter_1, polder_scatter_2, polder_scatter_3
+  end interface
+
+  interface polder_reduce
+    procedure polder_reduce_0, polder_reduce_1, polder_reduce_2, polder_reduce_3
+    procedure polder_reduce_4, polder_reduce_5, polder_reduce_6, polder_reduce_7
+  end interface
+
+  ! The program has just set `values` from a clock or the like. A replay gets the first ones back.
+  interface polder_observe
+    subroutine polder_observe_0(step, values)
+      import
+      type(polder_step), intent(in) :: step
+      class(*), intent(inout) :: values
+    end subroutine
+    procedure polder_observe_1, polder_observe_2, polder_observe_3
+    procedure polder_observe_4, polder_observe_5, polder_observe_6, polder_observe_7
+  end interface
+
   ! Given a component such as particles%mass, gfortran 12 moves the caller's own array if the
   ! procedure is bind(c). So each that takes an array has a plain one in front of it.
-  ! That gets a copy of a component, which polder_keep must not take for the variable.
 contains
   ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
   function polder_declare_array(name, mold, upper, lower, halo, access, per_pod)
@@ -271,40 +440,6 @@ contains
     polder_owner = polder_f_owner(array, at)
   end function
 
-  ! One cell, or the box that starts there and has the shape of `values`.
-  subroutine polder_read(step, array, at, values)
-    type(polder_step), intent(in) :: step
-    type(polder_array), intent(in) :: array
-    type(*), intent(in) :: at(..)
-    type(*), intent(inout) :: values(..)
-    call polder_f_read(step, array, at, values)
-  end subroutine
-
-  subroutine polder_write(step, array, operation, at, values)
-    type(polder_step), intent(in) :: step
-    type(polder_array), intent(in) :: array
-    integer(c_int), value :: operation
-    type(*), intent(in) :: at(..), values(..)
-    call polder_f_write(step, array, operation, at, values)
-  end subroutine
-
-  ! points(:, i) is the place of values(i).
-  subroutine polder_gather(step, array, points, values)
-    type(polder_step), intent(in) :: step
-    type(polder_array), intent(in) :: array
-    type(*), intent(in) :: points(..)
-    type(*), intent(inout) :: values(..)
-    call polder_f_gather(step, array, points, values)
-  end subroutine
-
-  subroutine polder_scatter(step, array, operation, points, values)
-    type(polder_step), intent(in) :: step
-    type(polder_array), intent(in) :: array
-    integer(c_int), value :: operation
-    type(*), intent(in) :: points(..), values(..)
-    call polder_f_scatter(step, array, operation, points, values)
-  end subroutine
-
   subroutine polder_get(step, state, value)
     type(polder_step), intent(in) :: step
     type(polder_state), intent(in) :: state
@@ -319,14 +454,6 @@ contains
     call polder_f_set(step, state, value)
   end subroutine
 
-  subroutine polder_reduce(step, state, operation, values)
-    type(polder_step), intent(in) :: step
-    type(polder_state), intent(in) :: state
-    integer(c_int), value :: operation
-    type(*), intent(in) :: values(..)
-    call polder_f_reduce(step, state, operation, values)
-  end subroutine
-
   subroutine polder_broadcast(step, state, value, root)
     type(polder_step), intent(in) :: step
     type(polder_state), intent(in) :: state
@@ -335,10 +462,275 @@ contains
     call polder_f_broadcast(step, state, value, root)
   end subroutine
 
-  ! The program has just set `values` from a clock or the like. A replay gets the first ones back.
-  subroutine polder_observe(step, values)
+  subroutine polder_read_0(step, array, at, values)
     type(polder_step), intent(in) :: step
-    type(*), intent(inout) :: values(..)
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    class(*), intent(inout) :: values
+    select type (values)
+    type is (integer(c_int32_t)); call polder_f_read(step, array, at, values)
+    type is (integer(c_int64_t)); call polder_f_read(step, array, at, values)
+    type is (real(c_float)); call polder_f_read(step, array, at, values)
+    type is (real(c_double)); call polder_f_read(step, array, at, values)
+    class default; call polder_f_read(step, array, at, values)
+    end select
+  end subroutine
+
+  subroutine polder_read_1(step, array, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    type(*), intent(inout) :: values(:)
+    call polder_f_read(step, array, at, values)
+  end subroutine
+
+  subroutine polder_read_2(step, array, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    type(*), intent(inout) :: values(:, :)
+    call polder_f_read(step, array, at, values)
+  end subroutine
+
+  subroutine polder_read_3(step, array, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: at(..)
+    type(*), intent(inout) :: values(:, :, :)
+    call polder_f_read(step, array, at, values)
+  end subroutine
+
+  subroutine polder_write_0(step, array, operation, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: at(..)
+    class(*), intent(in) :: values
+    select type (values)
+    type is (integer(c_int32_t)); call polder_f_write(step, array, operation, at, values)
+    type is (integer(c_int64_t)); call polder_f_write(step, array, operation, at, values)
+    type is (real(c_float)); call polder_f_write(step, array, operation, at, values)
+    type is (real(c_double)); call polder_f_write(step, array, operation, at, values)
+    class default; call polder_f_write(step, array, operation, at, values)
+    end select
+  end subroutine
+
+  subroutine polder_write_1(step, array, operation, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: at(..)
+    type(*), intent(in) :: values(:)
+    call polder_f_write(step, array, operation, at, values)
+  end subroutine
+
+  subroutine polder_write_2(step, array, operation, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: at(..)
+    type(*), intent(in) :: values(:, :)
+    call polder_f_write(step, array, operation, at, values)
+  end subroutine
+
+  subroutine polder_write_3(step, array, operation, at, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: at(..)
+    type(*), intent(in) :: values(:, :, :)
+    call polder_f_write(step, array, operation, at, values)
+  end subroutine
+
+  subroutine polder_gather_0(step, array, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: points(..)
+    class(*), intent(inout) :: values
+    select type (values)
+    type is (integer(c_int32_t)); call polder_f_gather(step, array, points, values)
+    type is (integer(c_int64_t)); call polder_f_gather(step, array, points, values)
+    type is (real(c_float)); call polder_f_gather(step, array, points, values)
+    type is (real(c_double)); call polder_f_gather(step, array, points, values)
+    class default; call polder_f_gather(step, array, points, values)
+    end select
+  end subroutine
+
+  subroutine polder_gather_1(step, array, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: points(..)
+    type(*), intent(inout) :: values(:)
+    call polder_f_gather(step, array, points, values)
+  end subroutine
+
+  subroutine polder_gather_2(step, array, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: points(..)
+    type(*), intent(inout) :: values(:, :)
+    call polder_f_gather(step, array, points, values)
+  end subroutine
+
+  subroutine polder_gather_3(step, array, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    type(*), intent(in) :: points(..)
+    type(*), intent(inout) :: values(:, :, :)
+    call polder_f_gather(step, array, points, values)
+  end subroutine
+
+  subroutine polder_scatter_0(step, array, operation, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: points(..)
+    class(*), intent(in) :: values
+    select type (values)
+    type is (integer(c_int32_t)); call polder_f_scatter(step, array, operation, points, values)
+    type is (integer(c_int64_t)); call polder_f_scatter(step, array, operation, points, values)
+    type is (real(c_float)); call polder_f_scatter(step, array, operation, points, values)
+    type is (real(c_double)); call polder_f_scatter(step, array, operation, points, values)
+    class default; call polder_f_scatter(step, array, operation, points, values)
+    end select
+  end subroutine
+
+  subroutine polder_scatter_1(step, array, operation, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: points(..)
+    type(*), intent(in) :: values(:)
+    call polder_f_scatter(step, array, operation, points, values)
+  end subroutine
+
+  subroutine polder_scatter_2(step, array, operation, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: points(..)
+    type(*), intent(in) :: values(:, :)
+    call polder_f_scatter(step, array, operation, points, values)
+  end subroutine
+
+  subroutine polder_scatter_3(step, array, operation, points, values)
+    type(polder_step), intent(in) :: step
+    type(polder_array), intent(in) :: array
+    integer(c_int), value :: operation
+    type(*), intent(in) :: points(..)
+    type(*), intent(in) :: values(:, :, :)
+    call polder_f_scatter(step, array, operation, points, values)
+  end subroutine
+
+  subroutine polder_reduce_0(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    class(*), intent(in) :: values
+    select type (values)
+    type is (integer(c_int32_t)); call polder_f_reduce(step, state, operation, values)
+    type is (integer(c_int64_t)); call polder_f_reduce(step, state, operation, values)
+    type is (real(c_float)); call polder_f_reduce(step, state, operation, values)
+    type is (real(c_double)); call polder_f_reduce(step, state, operation, values)
+    class default; call polder_f_reduce(step, state, operation, values)
+    end select
+  end subroutine
+
+  subroutine polder_reduce_1(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_2(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_3(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_4(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :, :, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_5(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :, :, :, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_6(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :, :, :, :, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_reduce_7(step, state, operation, values)
+    type(polder_step), intent(in) :: step
+    type(polder_state), intent(in) :: state
+    integer(c_int), value :: operation
+    type(*), intent(in) :: values(:, :, :, :, :, :, :)
+    call polder_f_reduce(step, state, operation, values)
+  end subroutine
+
+  subroutine polder_observe_1(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_2(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_3(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :, :)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_4(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :, :, :)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_5(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :, :, :, :)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_6(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :, :, :, :, :)
+    call polder_f_observe(step, values)
+  end subroutine
+
+  subroutine polder_observe_7(step, values)
+    type(polder_step), intent(in) :: step
+    type(*), intent(inout) :: values(:, :, :, :, :, :, :)
     call polder_f_observe(step, values)
   end subroutine
 end module

@@ -6,6 +6,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "polder/inlining.h"
+
 #ifdef __cplusplus
 #define POLDER_NOEXCEPT noexcept
 extern "C" {
@@ -169,6 +171,9 @@ void polder_write_box(polder_step step, polder_array array, polder_operation ope
 // this call ends, or else the job. Release a variable that does not live that long.
 void polder_keep(void* variable, size_t size) POLDER_NOEXCEPT;
 void polder_release(const void* variable) POLDER_NOEXCEPT;
+#ifndef __cplusplus
+#define polder_keep(...) (polder_forbid_inlining(), polder_keep(__VA_ARGS__))
+#endif
 
 // Counts are in elements. Returns how many the state holds, and copies at most `capacity`.
 size_t polder_get(polder_step step, polder_state state, void* out, size_t capacity) POLDER_NOEXCEPT;

@@ -5,6 +5,7 @@
 #include <exception>
 #include <source_location>
 
+#include "polder/inlining.h"
 #include "polder/read_kinds.hpp"
 #include "polder/variables.hpp"
 
@@ -115,7 +116,8 @@ class Scope {
   // copied at every superstep, until the superstep around this call ends, or else the job. It must
   // live that long: for one that does not, see Keeping.
   template <Keepable T>
-  void keep(T& variable) const {
+  [[gnu::always_inline]] void keep(T& variable) const {
+    polder_forbid_inlining();
     worker_->keep(core::variable_of(variable));
   }
 
@@ -226,7 +228,7 @@ class [[nodiscard]] Keeping {
   template <Keepable T>
   Keeping(const Scope& scope, T& variable)
       : worker_(scope.untyped()), variable_(std::addressof(variable)) {
-    scope.keep(variable);
+    worker_.keep(core::variable_of(variable));
   }
   Keeping(const Keeping&) = delete;
   Keeping& operator=(const Keeping&) = delete;

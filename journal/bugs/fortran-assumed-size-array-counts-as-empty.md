@@ -6,10 +6,8 @@
 
 **Cause.** Any negative extent was read as no elements, and -1 marks an unknown size.
 
-**Fix.** It is refused, with the remedy.
+**Fix.** The compiler refuses it. A refusal as the program runs [also met empty arrays](fortran-empty-array-is-refused-as-of-unknown-size.md).
 
-**Cost.** gfortran gives `v(3:1)` the very same descriptor, so that is refused too. `v(3:2)` is empty, as before.
+**Test.** `test_an_array_of_unknown_size_does_not_compile` in `tests/languages/test_fortran.py`.
 
-**Test.** `test_an_array_that_may_be_of_unknown_size_is_refused` in `tests/languages/test_fortran.py`.
-
-**What failed.** Both the C descriptor and gfortran's own were compared for the two cases, word by word, and are equal. Assumed-shape arguments would let the compiler tell them apart, but a scalar of any type cannot then be passed on.
+**What failed.** Both the C descriptor and gfortran's own were compared for the two cases, word by word, and are equal.

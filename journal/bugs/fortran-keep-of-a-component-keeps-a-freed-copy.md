@@ -6,8 +6,8 @@
 
 **Cause.** gfortran packs a component into a temporary for [the plain procedure in front](fortran-reduce-of-a-component-shifts-the-programs-array.md).
 
-**Fix.** `polder_keep` and `polder_release` have none.
+**Fix.** `polder_keep` and `polder_release` have none. They have since learnt to [keep a component](fortran-kept-allocatable-is-lost-after-a-crash.md).
 
 **Cost.** None.
 
-**Test.** `test_a_component_cannot_be_kept` in `tests/languages/test_fortran.py`.
+**Test.** `test_each_kind_of_kept_variable_comes_through_rollbacks` in `tests/languages/test_fortran.py`.

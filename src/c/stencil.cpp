@@ -4,6 +4,7 @@
 
 #include "c/binding.hpp"
 #include "model/boxes.hpp"
+#include "polder/binding.hpp"
 #include "polder/error.hpp"
 #include "polder/stencil_core.hpp"
 
@@ -113,6 +114,7 @@ void polder_advance(polder_stencil* stencil, int64_t steps, polder_kernel kernel
     const polder_slice slice = slice_of(raw, stencil->dimensions);
     kernel(&slice, context);
   };
+  core::note_opener(polder::c::job().untyped(), __builtin_return_address(0));
   stencil->stencil->advance(steps, {step}, {"polder_advance"});
 }
 

@@ -31,12 +31,6 @@ const char* name_of(int type) {
 std::size_t Argument::count() const {
   std::size_t count = 1;
   for (int d = 0; d < about_.rank; ++d) {
-    // gfortran gives the last extent -1 to both.
-    if (d + 1 == about_.rank && count > 0 && about_.dim[d].extent == -1) {
-      polder_fail(
-          "an array's size is unknown. Pass one that is declared v(*) as v(1:n), and an empty "
-          "section as v(i:i - 1)");
-    }
     if (about_.dim[d].extent < 0) return 0;
     count *= about_.dim[d].extent;
   }

@@ -16,7 +16,6 @@ class Argument {
   explicit Argument(const CFI_cdesc_t* descriptor) : about_(*descriptor) {}
 
   std::size_t count() const;
-  bool is_contiguous() const;
   polder_type type() const;
   const Argument& require_type(int wanted) const;
   const Argument& require_count(std::size_t wanted) const;
@@ -30,6 +29,7 @@ class Argument {
   std::string text() const;  // without trailing blanks
 
  private:
+  bool is_contiguous() const;
   char* element(std::size_t number) const;
   bool has_wide_integers() const;
 

@@ -2,7 +2,10 @@
 // fastest, so every list of indices is reversed on its way.
 #include <algorithm>
 
+#include "c/binding.hpp"
 #include "fortran/argument.hpp"
+#include "fortran/native.hpp"
+#include "polder/binding.hpp"
 
 namespace {
 
@@ -21,9 +24,20 @@ polder_box box_of(Any at, Any values, int dimensions) {
     polder_fail("the values must be a scalar, or have as many dimensions as the array");
   polder_box box{};
   std::ranges::copy(points_in(at, dimensions), box.begin);
-  for (int d = 0; d < dimensions; ++d)
-    box.end[d] = box.begin[d] + (values->rank == 0 ? 1 : values->dim[dimensions - 1 - d].extent);
+  for (int d = 0; d < dimensions; ++d) {
+    const CFI_index_t extent = values->rank == 0 ? 1 : values->dim[dimensions - 1 - d].extent;
+    box.end[d] = box.begin[d] + std::max<CFI_index_t>(extent, 0);
+  }
   return box;
+}
+
+std::string observe(polder_step step, std::string bytes) {
+  const auto as_they_are = [](void* out, std::size_t size, void* given) {
+    return static_cast<std::string*>(given)->copy(static_cast<char*>(out), size);
+  };
+  std::string observed = bytes;
+  polder_observe(step, as_they_are, &bytes, observed.data(), observed.size());
+  return observed;
 }
 
 }  // namespace
@@ -101,6 +115,7 @@ int polder_f_owner(const FortranArray& of, Any at) {
 
 FortranStep polder_f_loop(Any count, const int* level) {
   const std::int64_t supersteps = count != nullptr ? points_in(count, 1)[0] : POLDER_UNTIL_BREAK;
+  polder::core::note_opener(polder::c::job().untyped(), __builtin_return_address(0));
   return {polder_open_loop(level != nullptr ? *level : 0, supersteps, "Fortran", 0)};
 }
 
@@ -181,21 +196,13 @@ void polder_f_broadcast(const FortranStep& in, const FortranState& state, Any va
   polder_broadcast(in.step, state.for_values(value), value->base_addr, 1, root);
 }
 
-void polder_f_keep(Any variable) {
-  if (!Argument(variable).is_contiguous()) polder_fail("polder_keep needs a contiguous variable");
-  polder_keep(variable->base_addr, Argument(variable).count() * variable->elem_len);
+void polder_f_observe(const FortranStep& in, Any values) {
+  Argument(values).set_bytes(observe(in.step, Argument(values).bytes()));
 }
 
-void polder_f_release(Any variable) { polder_release(variable->base_addr); }
-
-void polder_f_observe(const FortranStep& in, Any values) {
-  std::string bytes = Argument(values).bytes();
-  const auto as_they_are = [](void* out, std::size_t size, void* given) {
-    return static_cast<std::string*>(given)->copy(static_cast<char*>(out), size);
-  };
-  std::string observed = bytes;
-  polder_observe(in.step, as_they_are, &bytes, observed.data(), observed.size());
-  Argument(values).set_bytes(observed);
+void polder_observe_0_(const FortranStep& in, const polder::fortran::Element& value) {
+  char* const bytes = reinterpret_cast<char*>(value.data);
+  observe(in.step, {bytes, value.bytes().size()}).copy(bytes, value.bytes().size());
 }
 
 void polder_f_print(const FortranStep& in, Any line) {

@@ -82,7 +82,10 @@ struct Send {
   // here too. Only the agent joins parts so, and only those that it finds at a table.
   std::uint32_t followers = 0;
   std::uint64_t withheld_bytes = 0;  // that the worker will publish if the superstep lasts
-  POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers, withheld_bytes)
+  // For `polder check`, it tells apart loops that have one site. Ranks need not agree on it.
+  std::uint64_t loop_mark = 0;
+  POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers, withheld_bytes,
+                loop_mark)
 };
 
 // What pod-mates may look up until they pass the round after this one. It follows the round, for a

@@ -447,6 +447,19 @@ void polder::core::release_wholly(Worker& worker, const void* variable) {
   dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_wholly(variable);
 }
 
+void polder::core::keep_piece(Worker& worker, std::span<std::byte> element) {
+  auto& self = dynamic_cast<worker::Worker&>(worker);
+  self.running([&] { self.supersteps_.variables().add_piece(element); });
+}
+
+void polder::core::release_piece(Worker& worker, std::span<std::byte> element) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_piece(element);
+}
+
+void polder::core::note_opener(Worker& worker, const void* code) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.note_opener(code);
+}
+
 bool polder::core::is_on_way_back_in(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).loops_.reentering();
 }

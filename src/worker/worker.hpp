@@ -126,6 +126,9 @@ class Worker : public core::Worker {
   friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
   friend std::optional<std::string> core::saved_blob(core::Worker& worker);
   friend void core::release_wholly(core::Worker& worker, const void* variable);
+  friend void core::keep_piece(core::Worker& worker, std::span<std::byte> element);
+  friend void core::release_piece(core::Worker& worker, std::span<std::byte> element);
+  friend void core::note_opener(core::Worker& worker, const void* code);
   friend bool core::is_on_way_back_in(core::Worker& worker);
   friend void core::keep_pages_in_saves(core::Worker&, std::function<std::vector<Bytes>()>);
   friend void core::load_saved_pages(core::Worker& worker);

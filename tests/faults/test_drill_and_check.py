@@ -30,6 +30,15 @@ def test_check_names_the_flaw_and_its_place(tmp_path, flaw, verdict):
     assert re.search(r"rank \d differs in .* superstep \d+ of mixer.cpp:\d+", result.stdout)
 
 
+def test_check_passes_a_zarr_result(tmp_path):
+    store = tmp_path / "heat.zarr"
+    options = "--shape", "2", "--rollbacks", "2", "--result", store
+    result = run(
+        program("polder"), "check", *options, "--", program("example-heat"), "16", "1", store
+    )
+    assert result.status == 0, result
+
+
 def try_script(tmp_path, command, body):
     variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
     return run(

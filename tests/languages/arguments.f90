@@ -8,6 +8,7 @@ program arguments
   type(particle), allocatable, target :: particles(:)
   type(polder_state) :: total
   type(polder_step) :: step
+  integer, allocatable :: none(:)
   integer :: got
   character(80) :: what, line
 
@@ -15,10 +16,15 @@ program arguments
   call polder_start()
   total = polder_declare_state('total', 0)
   allocate (particles(3), source=particle(1000, 1))
-  if (what == 'kept component') call polder_keep(particles%x)
+  allocate (none(size(particles) - 4))
   step = polder_loop(2)
   do while (polder_next(step))
     if (what == 'component') call polder_reduce(step, total, POLDER_ADD, particles%mass)
+    if (what == 'one component') call polder_reduce(step, total, POLDER_ADD, particles(2)%mass)
+    if (what == 'none allocated') call polder_reduce(step, total, POLDER_ADD, none)
+    call polder_observe(step, none)
+    call polder_observe(step, what)
+    call polder_observe(step, particles%x)
     call add_up([1, 2, 3], 3)
     call polder_wait(step)
     call polder_get(step, total, got)
@@ -32,7 +38,7 @@ contains
     integer, intent(in) :: v(*), n
     if (what == 'sized') call polder_reduce(step, total, POLDER_ADD, v(1:n))
     if (what == 'empty') call polder_reduce(step, total, POLDER_ADD, v(n:n - 1))
-    if (what == 'unsized') call polder_reduce(step, total, POLDER_ADD, v)
+    if (what == 'picked') call polder_reduce(step, total, POLDER_ADD, v([1, n]))
     if (what == 'backward') call polder_reduce(step, total, POLDER_ADD, v(n:n - 2))
   end subroutine
 end program

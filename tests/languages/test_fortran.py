@@ -1,9 +1,11 @@
 """The Fortran module for Polder's own arrays and loops."""
 
+import shutil
+
 import numpy as np
 import pytest
 
-from local_cluster import BUILD, ROOT, SANITIZER, run
+from local_cluster import BUILD, ROOT, SANITIZER, program, run
 from mpi_programs import CALM, through_faults
 
 pytestmark = pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build of the library")
@@ -33,7 +35,6 @@ def test_every_procedure_through_faults(start_job, tmp_path, tour):
     [
         ("kind", "integer(8) was given for integer(4)"),
         ("indices", "an argument has 1 elements in place of 2"),
-        ("section", "polder_keep needs a contiguous variable"),
         ("exit", "must come after all loops"),
     ],
 )
@@ -48,19 +49,73 @@ def arguments(tmp_path_factory):
     return build(tmp_path_factory.mktemp("arguments"), "tests/languages/arguments.f90")
 
 
-@pytest.mark.parametrize("what, total", [("component", 3), ("empty", 0), ("sized", 6)])
+@pytest.mark.parametrize(
+    "what, total",
+    [
+        ("component", 3),
+        ("empty", 0),
+        ("sized", 6),
+        ("backward", 0),
+        ("none allocated", 0),
+        ("picked", 4),
+        ("one component", 1),
+    ],
+)
 def test_an_argument_is_summed_and_left_alone(arguments, what, total):
     assert run(arguments, what).stdout.split() == [str(total), "1000"] * 2
 
 
-@pytest.mark.parametrize("what", ["unsized", "backward"])
-def test_an_array_that_may_be_of_unknown_size_is_refused(arguments, what):
-    result = run(arguments, what)
-    assert result.status == 1 and "size is unknown" in result.stderr
+@pytest.mark.parametrize("bounds", ["*", "0:*"])
+def test_an_array_of_unknown_size_does_not_compile(tmp_path, bounds):
+    source = (ROOT / "tests/languages/arguments.f90").read_text()
+    source = source.replace("v(*)", f"v({bounds})").replace("v(1:n)", "v")
+    (tmp_path / "unsized.f90").write_text(source)
+    with pytest.raises(AssertionError, match="no specific subroutine for the generic .polder_red"):
+        build(tmp_path, tmp_path / "unsized.f90")
 
 
-def test_a_component_cannot_be_kept(arguments):
-    assert "needs a contiguous variable" in run(arguments, "kept component").stderr
+def check(*command):
+    return run(program("polder"), "check", "--shape", "1", "--rollbacks", "6", "--", *command)
+
+
+@pytest.fixture(scope="module")
+def kept(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("kept"), "tests/languages/kept.f90")
+
+
+def test_each_kind_of_kept_variable_comes_through_rollbacks(kept):
+    last = "6 6 6 6 12 24 36 48 60 6 1 12 1 18 1 abc 2 4 6 8 10 12 1 -12 26"
+    assert run(kept).stdout.splitlines()[-1].split() == last.split()
+    result = check(kept)
+    assert result.status == 0, result
+
+
+@pytest.mark.parametrize(
+    "what, remedy", [("type", "Keep each component"), ("section", "Keep the whole array")]
+)
+def test_what_cannot_be_kept_is_refused_at_once(kept, what, remedy):
+    result = run(kept, what)
+    assert (result.status, result.stdout) == (1, "") and remedy in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="no procedure takes an allocatable of any derived type")
+def test_a_growing_array_of_a_derived_type_is_kept_or_refused(kept):
+    assert run(kept, "cloud").status == 1 or check(kept, "cloud").status == 0
+
+
+def test_check_finds_a_variable_that_is_lost_between_two_loops(tmp_path):
+    result = check(build(tmp_path, "tests/languages/phases.f90"), "100")
+    assert result.status == 1 and "hidden state" in result.stdout, result
+
+
+def test_a_job_that_0_4_0_stopped_resumes_with_this_module(start_job, tmp_path):
+    directory = shutil.copytree(ROOT / "tests/languages/fortran-0.4.0", tmp_path / "job")
+    build(tmp_path, shutil.move(directory / "tally.f90", tmp_path))
+    options, prefix = "--shape 1 --accept-changed-program", ["env", "-C", tmp_path]
+    job = start_job(options, "./a", directory=directory, prefix=prefix)
+    result = job.finish()
+    assert result.stdout == "2 4 1004 2008 3012 4016 5020 6024 7028\n", result.stderr
+    assert [each["superstep"] for each in job.events() if each["kind"] == "plan"] == [317]
 
 
 def test_the_example(start_job, tmp_path):

@@ -27,7 +27,6 @@ program tour
   call polder_keep(steps)
   if (what == 'kind') call polder_get(polder_job(), total, step%number)
   if (what == 'indices') call polder_read(polder_job(), grid, [1], number)
-  if (what == 'section') call polder_keep(box(1, :))
 
   step = polder_loop()
   do while (polder_next(step))
@@ -48,6 +47,8 @@ program tour
 
     call polder_write(step, grid, POLDER_ADD, [0, 6], reshape([1, 2, 3, 4], [2, 2]))
     call polder_scatter(step, grid, POLDER_MIN, reshape([9, 5, -2, 24], [2, 2]), [7, 8])
+    call polder_write(step, grid, POLDER_PUT, [0, 6], box(:, 2:steps - steps))
+    call polder_scatter(step, grid, POLDER_PUT, box(:2, 2:steps - steps), pair(2:steps - steps))
     call polder_reduce(step, total, POLDER_ADD, [1, 2])
     inquire (file=gate, exist=is_there)
     call polder_observe(step, is_there)

@@ -1,5 +1,6 @@
 // A variable that the program keeps has the values of the first run, from every save.
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <random>
 
@@ -107,6 +108,80 @@ TEST(Keep, OutlastsAnyShorterKeepOfTheSameAddress) {
     idle(job);
     EXPECT_EQ(counts.back(), 10);
   });
+}
+
+TEST(Keep, ASuperstepsOwnKeepLeavesTheOrderAsItWas) {
+  run_and_replay("1", [](Job& job) {
+    Index ones = 0;
+    Index tens = 0;
+    job.keep(ones), job.keep(tens);
+    for (auto& step : job.supersteps(3)) {
+      const Keeping keeping(step, ones);
+      ones += 1, tens += 10;
+      idle(job);
+    }
+    EXPECT_EQ(std::pair(ones, tens), std::pair(Index{3}, Index{30}));
+  });
+}
+
+TEST(Keep, EachOfManyLoopsLeavesItsOwnValues) {
+  run_and_replay("1", [](Job& job) {
+    std::mt19937 random;
+    std::mt19937 expected;
+    std::vector<std::uint64_t> draws;
+    job.keep(draws), job.keep(random);
+    for (int call = 0; call < 12; ++call) {
+      for (auto& step : job.supersteps(2)) {
+        draws.resize(1 + random() % 40);
+        draws.back() = random();
+        if (call % 3 == 0 && step.number() == 1) break;
+      }
+      expected.discard(2);
+      EXPECT_EQ(draws.size(), 1 + expected() % 40);
+      EXPECT_EQ(draws.back(), expected());
+      if (call % 5 == 0) count_to(job, 2);
+    }
+  });
+}
+
+std::string run_loops_that_change(std::size_t bytes, std::size_t& growth) {
+  return Hub("1").run([&](Job& job) {
+    std::vector<char> cells(1 << 20);
+    job.keep(cells);
+    const auto in_use = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+    const std::size_t before = in_use();
+    for (int call = 0; call < 700; ++call) {
+      std::fill_n(cells.begin(), bytes, static_cast<char>(call));
+      for (auto& step : job.supersteps(0)) step.wait();
+    }
+    growth = in_use() - before;
+  });
+}
+
+TEST(Keep, ALoopTakesMemoryOnlyForItsChangesAndWithinABound) {
+  std::size_t growth = 0;
+  EXPECT_EQ(run_loops_that_change(1, growth), "");
+  EXPECT_LT(growth, 20 << 20);
+  EXPECT_THAT(run_loops_that_change(1 << 20, growth), HasSubstr("supersteps of an outer loop"));
+}
+
+void spin_up(const Job& job) {
+  Index steps = 0;
+  job.keep(steps);
+}
+
+void cover_the_stack(const Job& job) {
+  std::array<volatile Index, 1000> cover{};
+  idle(job);
+  cover[0] = 1;
+}
+
+TEST(Keep, ADeadLocalIsFoundBeneathAnotherFunction) {
+  const Program program = [](Job& job) {
+    spin_up(job);
+    cover_the_stack(job);
+  };
+  EXPECT_THAT(Hub("1").run(program), HasSubstr("polder::Keeping"));
 }
 
 [[gnu::noinline]] void keep_a_local(const Job& job) {

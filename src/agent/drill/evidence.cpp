@@ -106,8 +106,8 @@ std::optional<RollbackPicker::Kill> EvidenceRecorder::note_save(Rank rank,
   const std::uint64_t ordinal = saved.position.ordinal();
   for (const auto& [space, chain] : saved.state) {
     if (kind_of(space) != SpaceKind::kState) continue;
-    note({ordinal, rank, fmt::format("its state number {}", number_of(space) + 1), doing_[rank],
-          digest_of_space(chain)});
+    note({ordinal, rank, fmt::format("its state number {}", number_of(space) + 1),
+          doing_[rank].claim, digest_of_space(chain)});
   }
   last_saves_[shape_.pod_of(rank)] = ordinal;
   if (pickers_.empty()) return std::nullopt;
@@ -126,16 +126,19 @@ std::optional<RollbackPicker::Kill> EvidenceRecorder::examine(Rank rank,
     std::ofstream(last_save_file(shape_.pod_of(rank))) << last_saves_[shape_.pod_of(rank)];
   if (const auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     for (std::size_t at = 0; at < footprint->names.size(); ++at) {
-      note({footprint->ordinal, rank, "its " + footprint->names[at], doing_[rank],
+      note({footprint->ordinal, rank, "its " + footprint->names[at], doing_[rank].claim,
             footprint->digests.at(at)});
     }
   }
   const auto* send = std::get_if<from_worker::Send>(&message);
   if (send == nullptr) return std::nullopt;
   const std::uint64_t ordinal = send->position.ordinal();
-  doing_[rank] = fmt::format("in superstep {} of the job, when {}",
-                             index(send->position[kJobLevel].superstep), send->tally.claim.doing);
-  note({ordinal, rank, "what it wrote, sent or printed", doing_[rank], digest_of_round(*send)});
+  doing_[rank].loop_mark = send->loop_mark;
+  doing_[rank].claim =
+      fmt::format("in superstep {} of the job, when {}", index(send->position[kJobLevel].superstep),
+                  send->tally.claim.doing);
+  note({ordinal, rank, "what it wrote, sent or printed", doing_[rank].claim,
+        digest_of_round(*send)});
   if (pickers_.empty()) return std::nullopt;
   return pickers_[index(shape_.pod_of(rank))].kills_at(ordinal, doing_[rank]);
 }

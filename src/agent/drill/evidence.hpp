@@ -49,7 +49,7 @@ class EvidenceRecorder {
   std::ofstream file_;
   Shape shape_;
   std::vector<RollbackPicker> pickers_;  // by pod, or none
-  std::map<Rank, std::string> doing_;
+  std::map<Rank, RollbackPicker::Doing> doing_;
   std::map<Pod, std::uint64_t> last_saves_;
 };
 

@@ -6,11 +6,11 @@
 
 namespace polder {
 
-RollbackPicker::Place::Place(const std::string& doing) {
+RollbackPicker::Place::Place(const Doing& doing) {
   static const std::regex place(R"(ending superstep (\d+) of (.*?)(,| \(declarations|$))");
   std::smatch found;
-  if (!std::regex_search(doing, found, place)) return;
-  loop = found[2];
+  if (!std::regex_search(doing.claim, found, place)) return;
+  loop = found.str(2) + ' ' + std::to_string(doing.loop_mark);
   width = static_cast<int>(std::bit_width(std::stoull(found[1])));
 }
 
@@ -25,7 +25,7 @@ void RollbackPicker::start_over(std::uint64_t ordinal) {
 }
 
 std::optional<RollbackPicker::Kill> RollbackPicker::note_save(std::uint64_t ordinal,
-                                                              const std::string& doing) {
+                                                              const Doing& doing) {
   if (++savers_[ordinal] < workers_) return std::nullopt;
   savers_.erase(ordinal);
   save_.emplace(ordinal, Place(doing));
@@ -35,7 +35,7 @@ std::optional<RollbackPicker::Kill> RollbackPicker::note_save(std::uint64_t ordi
 }
 
 std::optional<RollbackPicker::Kill> RollbackPicker::kills_at(std::uint64_t ordinal,
-                                                             const std::string& doing) {
+                                                             const Doing& doing) {
   if (++senders_[ordinal] < workers_) return std::nullopt;
   senders_.erase(ordinal);
   const std::optional<Kill> kill = pick(ordinal, doing);
@@ -44,8 +44,8 @@ std::optional<RollbackPicker::Kill> RollbackPicker::kills_at(std::uint64_t ordin
 }
 
 std::optional<RollbackPicker::Kill> RollbackPicker::pick(std::uint64_t ordinal,
-                                                         const std::string& doing) {
-  if (doing.find("when finishing the job") != std::string::npos) return std::nullopt;
+                                                         const Doing& doing) {
+  if (doing.claim.find("when finishing the job") != std::string::npos) return std::nullopt;
   if (const auto save = std::exchange(save_, std::nullopt)) {
     const auto& [saved, place] = *save;
     const bool is_new_width = tried_widths_.emplace(place.loop, place.width).second;

@@ -20,6 +20,12 @@ class RollbackPicker {
     std::uint64_t once_saved = 0;  // the ordinal of a save that must count first
   };
 
+  // Of a worker's part of a round.
+  struct Doing {
+    std::string claim;
+    std::uint64_t loop_mark = 0;
+  };
+
   // `gap` is the mean, in ordinals of positions.
   RollbackPicker(std::uint64_t gap, std::size_t workers, std::uint64_t last_save);
 
@@ -28,23 +34,23 @@ class RollbackPicker {
   // done.
   std::uint64_t last_save() const { return last_save_; }
 
-  // `doing` is the claim of the round before the save.
-  std::optional<Kill> note_save(std::uint64_t ordinal, const std::string& doing);
+  // `doing` is that of the round before the save.
+  std::optional<Kill> note_save(std::uint64_t ordinal, const Doing& doing);
   // Takes each worker's part of a round, and picks only the last. The others then stand at the
   // boundary too, so none is cut off in work of which the first run observed that it was done.
-  std::optional<Kill> kills_at(std::uint64_t ordinal, const std::string& doing);
+  std::optional<Kill> kills_at(std::uint64_t ordinal, const Doing& doing);
 
  private:
   struct Place {
     std::string loop;
     int width = 0;  // of the superstep's number
 
-    explicit Place(const std::string& doing);
+    explicit Place(const Doing& doing);
   };
 
   std::uint64_t next_gap() { return gap_ / 2 + 1 + random_() % gap_; }
   void start_over(std::uint64_t ordinal);
-  std::optional<Kill> pick(std::uint64_t ordinal, const std::string& doing);
+  std::optional<Kill> pick(std::uint64_t ordinal, const Doing& doing);
 
   std::uint64_t gap_;
   std::size_t workers_;

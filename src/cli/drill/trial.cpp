@@ -31,6 +31,12 @@ Digest digest_of_range(const fs::path& path, std::uint64_t from, std::uint64_t t
   return chain[0];
 }
 
+// Those of src/zarr name the job and its run.
+bool is_mark_of_progress(const fs::path& file) {
+  return file.filename().string().starts_with(".progress") &&
+         fs::exists(file.parent_path() / ".zarray");
+}
+
 // The next run must not find it. It may be on another file system, which rules out a rename.
 void move_into(const fs::path& folder, const fs::path& result) {
   if (!fs::exists(result)) return;
@@ -101,6 +107,7 @@ void Trials::digest_files(const fs::path& result, FileTime began, Trial& trial) 
   if (!listing.unreadable.empty()) throw std::runtime_error(listing.unreadable.begin()->second);
   for (const ListedFile& file : listing.files) {
     const fs::path path = file.name.empty() ? result : result / file.name;
+    if (is_mark_of_progress(path)) continue;
     const std::uint64_t size = file.stamp.size;
     trial.files[path] = digest_of_range(path, 0, size);
     if (file.stamp.changed < began) trial.untouched.insert(path);

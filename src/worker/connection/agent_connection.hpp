@@ -42,6 +42,8 @@ class AgentConnection {
   std::function<void(const to_worker::Demand&)> on_demand;
   std::function<void(to_worker::Demand)> on_demand_of_job;
 
+  std::uint64_t loop_mark = 0;  // as in from_worker::Send
+
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
   Answers await_answers();  // to the Read that it has sent

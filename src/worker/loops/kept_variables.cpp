@@ -1,15 +1,16 @@
 #include "worker/loops/kept_variables.hpp"
 
 #include <algorithm>
-#include <functional>
+#include <ranges>
+
+#include "polder/variables.hpp"
+#include "worker/loops/kept_values.hpp"
 
 namespace polder::worker {
 namespace {
 
-struct ValueHeader {
-  std::uint64_t unit_bytes;
-  std::uint64_t size;
-};
+constexpr std::size_t kChanges = 2;  // in a source, in place of a Moment
+constexpr std::size_t kMostPieces = 10'000;
 
 [[noreturn]] void refuse_save() {
   throw UsageError(
@@ -21,76 +22,185 @@ struct ValueHeader {
 
 // A struct has the address of its first member, and covers it.
 void KeptVariables::add(core::Variable variable) {
-  Kept added{std::move(variable), {}, __builtin_frame_address(0)};
-  if (const auto known = find(added.variable.address); known != kept_.end()) {
-    if (known->variable.unit_bytes > added.variable.unit_bytes) added.variable = known->variable;
-    added.calls = std::move(known->calls);
-    kept_.erase(known);
+  const void* const address = variable.address;
+  Kept added{std::move(variable), {}, depth(), Lifetime(address)};
+  if (const auto known = find_last(address); known != kept_.end()) {
+    if (known->variable.unit_bytes > added.variable.unit_bytes) {
+      added.variable = known->variable;
+      added.lifetime = known->lifetime;
+    }
+    known->is_hidden = true;
+    if (known->depth == added.depth) {
+      added.calls += known->calls;
+      kept_.erase(known);
+    }
   }
-  ++added.calls[loops_.frames().size()];
   kept_.push_back(std::move(added));
+  checked_.clear();
 }
 
-std::vector<KeptVariables::Kept>::iterator KeptVariables::find(const void* address) {
-  return std::ranges::find(kept_, address, [](const Kept& one) { return one.variable.address; });
+KeptVariables::Place KeptVariables::find_last(const void* address) {
+  const auto found = std::ranges::find(kept_ | std::views::reverse, address,
+                                       [](const Kept& one) { return one.variable.address; });
+  return address == nullptr || found == kept_.rend() ? kept_.end() : std::prev(found.base());
+}
+
+void KeptVariables::erase(Place one) {
+  const void* const address = one->variable.address;
+  kept_.erase(one);
+  if (const auto outer = find_last(address); outer != kept_.end()) outer->is_hidden = false;
 }
 
 void KeptVariables::remove(const void* address) {
-  const auto known = find(address);
-  if (known == kept_.end()) return;
-  const auto innermost = std::prev(known->calls.end());
-  if (--innermost->second == 0) known->calls.erase(innermost);
-  if (known->calls.empty()) kept_.erase(known);
+  if (const auto known = find_last(address); known != kept_.end() && --known->calls == 0)
+    erase(known);
 }
 
 void KeptVariables::remove_wholly(const void* address) {
-  if (const auto known = find(address); known != kept_.end()) kept_.erase(known);
+  while (find_last(address) != kept_.end()) erase(find_last(address));
 }
 
-void KeptVariables::end_superstep() {
-  for (Kept& one : kept_)
-    one.calls.erase(one.calls.lower_bound(loops_.frames().size()), one.calls.end());
-  std::erase_if(kept_, [](const Kept& one) { return one.calls.empty(); });
-}
-
-void KeptVariables::refuse_dead_ones() const {
-  const std::less<const void*> is_below;
-  for (const Kept& one : kept_) {
-    const void* const address = one.variable.address;
-    if (!is_below(one.stack, address) || !is_below(address, __builtin_frame_address(0))) continue;
+void KeptVariables::add_piece(Piece piece) {
+  if (piece.empty()) return;
+  cut_out(piece, depth());
+  if (!kept_.empty() && kept_.back().depth == depth()) {
+    if (Piece& last = kept_.back().piece; std::to_address(last.end()) == piece.data()) {
+      last = {last.data(), last.size() + piece.size()};
+      return;
+    }
+  }
+  if (kept_.size() >= kMostPieces) {
     throw UsageError(
-        "a variable was named in keep() by a function that has returned. There, use "
-        "`const polder::Keeping keeping(job, variable);`, or in C call polder_release()");
+        "polder_keep needs a contiguous variable, if it has thousands of elements. Keep the whole "
+        "array in place of a section or a component");
+  }
+  kept_.push_back({{}, piece, depth(), Lifetime(piece.data())});
+  checked_.clear();
+}
+
+void KeptVariables::cut_out(Piece gone, std::size_t least_depth) {
+  for (std::size_t at = kept_.size(); at-- > 0 && kept_[at].depth >= least_depth;) {
+    const Piece whole = kept_[at].piece;
+    std::byte* const end = std::to_address(whole.end());
+    std::byte* const from = std::max(whole.data(), gone.data());
+    std::byte* const to = std::min(end, std::to_address(gone.end()));
+    if (from >= to) continue;
+    const auto one = kept_.begin() + static_cast<std::ptrdiff_t>(at);
+    one->piece = to < end ? Piece(to, end) : Piece(whole.data(), from);
+    if (one->piece.empty()) {
+      kept_.erase(one);
+    } else if (to < end && whole.data() < from) {
+      kept_.insert(one, {{}, {whole.data(), from}, one->depth, one->lifetime});
+    }
   }
 }
 
-std::uint64_t KeptVariables::source_of(Moment moment) const {
-  return source_of_value(ValueKind::kVariables, index(moment), loops_.loops_opened());
+void KeptVariables::end_superstep() {
+  while (!kept_.empty() && kept_.back().depth >= depth()) erase(std::prev(kept_.end()));
+  if (depth() >= ended_loops_.size()) return;
+  ended_loops_[depth()].last_record.clear();
+  ended_loops_[depth()].budget = {};
+}
+
+void KeptVariables::refuse_dead_ones(const void* site, std::uint32_t line) {
+  if (kept_.empty() || !checked_.insert({site, line, __builtin_frame_address(0)}).second) return;
+  if (std::ranges::none_of(kept_, &Lifetime::has_ended, &Kept::lifetime)) return;
+  throw UsageError(
+      "a variable was named in keep() by a function that has returned. There, use "
+      "`const polder::Keeping keeping(job, variable);`, or in C and Fortran call polder_release()");
+}
+
+std::uint64_t KeptVariables::source_of(std::size_t number) const {
+  return source_of_value(ValueKind::kVariables, number, loops_.loops_opened());
+}
+
+KeptVariables::EndedLoops& KeptVariables::ended_loops() {
+  if (depth() >= ended_loops_.size()) ended_loops_.resize(depth() + 1);
+  return ended_loops_[depth()];
+}
+
+std::size_t KeptVariables::bytes_of_pieces(Place first) {
+  std::size_t bytes = 0;
+  for (; first != kept_.end() && !first->piece.empty(); ++first) bytes += first->piece.size();
+  return bytes;
+}
+
+// Pieces in a row make one value, as only the compiler decides which of them touch.
+void KeptVariables::read_all() {
+  record_.clear();
+  for (auto one = kept_.begin(); one != kept_.end(); ++one) {
+    if (one->is_hidden) continue;
+    const Bytes value = one->piece.empty() ? one->variable.read() : one->piece;
+    if (one->piece.empty()) {
+      begin_kept_value(record_, one->variable.unit_bytes, value.size());
+    } else if (one == kept_.begin() || std::prev(one)->piece.empty()) {
+      begin_kept_value(record_, bytes_of_pieces(one), bytes_of_pieces(one));
+    }
+    record_ += chars_in(value);
+  }
 }
 
 void KeptVariables::record(Moment moment) {
   if (kept_.empty()) return;
-  values_.clear();
-  for (const Kept& one : kept_) {
-    const Bytes value = one.variable.read();
-    values_ += chars_in(core::bytes_of(ValueHeader{one.variable.unit_bytes, value.size()}));
-    values_ += chars_in(value);
+  read_all();
+  Journal& journal = loops_.journal();
+  if (moment == Moment::kStart) return journal.record(source_of(index(moment)), bytes_in(record_));
+  auto& [last_record, budget] = ended_loops();
+  if (last_record.empty()) {
+    journal.record(source_of(index(moment)), bytes_in(record_));
+  } else {
+    const std::string changes = changes_between(bytes_in(last_record), bytes_in(record_));
+    journal.record(source_of(kChanges), bytes_in(changes));
+    budget.add(changes.size());
   }
-  loops_.journal().record(source_of(moment), bytes_in(values_));
+  last_record.swap(record_);
+  if (!budget.is_overdrawn()) return;
+  throw UsageError(
+      "so many loops have changed the variables named in keep(), with no superstep ending around "
+      "them, that saves cannot hold their values after each. Call these loops from the supersteps "
+      "of an outer loop, or put large data in an array");
 }
 
 void KeptVariables::replay(Moment moment) {
-  Bytes rest = loops_.replay_if_next(source_of(moment)).value_or(Bytes{});
-  for (const Kept& one : kept_) {
-    const core::Variable& variable = one.variable;
-    if (rest.empty()) refuse_save();
-    const auto [unit_bytes, size] = load_unaligned<ValueHeader>(rest.data());
-    if (unit_bytes != variable.unit_bytes || (size != unit_bytes && !variable.can_grow))
-      refuse_save();
-    variable.write(rest.subspan(sizeof(ValueHeader), size));
-    rest = rest.subspan(sizeof(ValueHeader) + size);
+  const std::optional<Bytes> whole = loops_.replay_if_next(source_of(index(moment)));
+  if (moment == Moment::kStart) return write_all(whole.value_or(Bytes{}));
+  auto& [last_record, budget] = ended_loops();
+  if (whole) {
+    last_record = chars_in(*whole);
+  } else if (const std::optional<Bytes> changes = loops_.replay_if_next(source_of(kChanges))) {
+    last_record = with_changes(bytes_in(last_record), *changes);
+    budget.add(changes->size());
+  } else {
+    return write_all({});
   }
-  if (!rest.empty()) refuse_save();
+  write_all(bytes_in(last_record));
+}
+
+void KeptVariables::write_all(Bytes record) {
+  for (auto one = kept_.begin(); one != kept_.end(); ++one) {
+    if (!one->piece.empty()) {
+      one = write_pieces(one, record);
+    } else if (!one->is_hidden) {
+      const core::Variable& variable = one->variable;
+      if (record.empty()) refuse_save();
+      const auto [unit_bytes, value] = take_kept_value(record);
+      if (unit_bytes != variable.unit_bytes || (value.size() != unit_bytes && !variable.can_grow))
+        refuse_save();
+      variable.write(value);
+    }
+  }
+  if (!record.empty()) refuse_save();
+}
+
+// 0.4.0 saved a value for each of their variables.
+KeptVariables::Place KeptVariables::write_pieces(Place first, Bytes& record) {
+  const std::size_t wanted = bytes_of_pieces(first);
+  std::string bytes;
+  while (bytes.size() < wanted && !record.empty()) bytes += chars_in(take_kept_value(record).bytes);
+  if (bytes.size() != wanted) refuse_save();
+  for (Bytes rest = bytes_in(bytes); !rest.empty(); rest = rest.subspan(first++->piece.size()))
+    std::ranges::copy(rest.first(first->piece.size()), first->piece.begin());
+  return std::prev(first);
 }
 
 }  // namespace polder::worker

@@ -3,8 +3,10 @@
 // end of a loop. So the code that runs again sees the values that it saw at first.
 #pragma once
 
-#include <map>
+#include <set>
+#include <tuple>
 
+#include "worker/loops/kept_locals.hpp"
 #include "worker/loops/loop_stack.hpp"
 
 namespace polder::worker {
@@ -21,25 +23,52 @@ class KeptVariables {
   void remove_wholly(const void* address);
   void end_superstep();  // removes those that the innermost superstep has added
 
-  // Finds most of those whose function has returned. An inlined function leaves no such trace.
-  void refuse_dead_ones() const;
+  // For a language that hands an array over element by element.
+  using Piece = std::span<std::byte>;
+  void add_piece(Piece piece);
+  void remove_piece(Piece piece) { cut_out(piece, 0); }
+
+  // Those whose function has returned. It looks once for each place that opens a loop.
+  void refuse_dead_ones(const void* site, std::uint32_t line);
 
   void record(Moment moment);
   void replay(Moment moment);
 
  private:
+  // The way back in leaves finished supersteps out. So what one of them has kept must leave no
+  // trace, not even in the order.
   struct Kept {
     core::Variable variable;
-    std::map<std::size_t, std::size_t> calls;  // of keep() that still hold, by the depth of loops
-    const void* stack = nullptr;               // the top of the stack during that call
+    Piece piece;  // in place of that
+    std::size_t depth = 0;
+    Lifetime lifetime;
+    std::size_t calls = 1;   // of add() at that depth of loops, that still hold
+    bool is_hidden = false;  // by a later one for the same address
+  };
+  using Place = std::vector<Kept>::iterator;
+
+  // Of one superstep.
+  struct EndedLoops {
+    std::string last_record;
+    ExitBudget budget;
   };
 
-  std::vector<Kept>::iterator find(const void* address);
-  std::uint64_t source_of(Moment moment) const;
+  std::size_t depth() const { return loops_.frames().size() - 1; }
+  Place find_last(const void* address);
+  void erase(Place one);
+  void cut_out(Piece gone, std::size_t least_depth);
+  std::size_t bytes_of_pieces(Place first);  // that follow each other from there
+  std::uint64_t source_of(std::size_t number) const;
+  EndedLoops& ended_loops();
+  void read_all();  // into `record_`
+  void write_all(Bytes record);
+  Place write_pieces(Place first, Bytes& record);  // returns the last
 
   LoopStack& loops_;
   std::vector<Kept> kept_;
-  std::string values_;  // kept for its capacity
+  std::string record_;                                                     // kept for its capacity
+  std::vector<EndedLoops> ended_loops_;                                    // by depth
+  std::set<std::tuple<const void*, std::uint32_t, const void*>> checked_;  // with the stack's top
 };
 
 }  // namespace polder::worker

@@ -42,6 +42,7 @@ struct LoopFrame {
   std::size_t sights_before = 0;       // that outer journals had by then
   std::size_t sights_before_views = 0;  // those and the ones of this superstep's inner loops
   ExitBudget exits;                     // of its inner loops
+  const void* opener = nullptr;         // see core::note_opener
 };
 
 // Its functions throw UsageError.

@@ -1,5 +1,6 @@
 #include "worker/loops/supersteps.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <ranges>
@@ -29,6 +30,13 @@ std::string name_of(const Collective& collective) {
   constexpr std::array kNames{"sum", "min", "max", "all_gather"};
   if (collective.kind != Collective::Kind::kBroadcast) return kNames.at(index(collective.kind));
   return fmt::format("broadcast from rank {}", index(collective.root));
+}
+
+// Unlike its address, that is the same in every process.
+std::uint64_t place_in_its_file(const void* code) {
+  Dl_info file{};
+  if (code == nullptr || ::dladdr(code, &file) == 0) return 0;
+  return static_cast<const char*>(code) - static_cast<const char*>(file.dli_fbase);
 }
 
 }  // namespace
@@ -119,14 +127,17 @@ InheritedState& Supersteps::inherited_state() {
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   end_take_over();
-  variables_.refuse_dead_ones();
+  const void* const opener = std::exchange(next_opener_, nullptr);
+  variables_.refuse_dead_ones(opener != nullptr ? opener : site.file.data(), site.line);
   if (is_under_check_) mark_own_output();
   if (loops_.reentering()) {
     const bool has_entered = loops_.open(level, count, site);
+    if (has_entered) loops_.innermost().opener = opener;
     old_exits_.check(level, count, site, loops_, has_entered);
     return go_on_in(has_entered);
   }
   loops_.open(level, count, site);
+  loops_.innermost().opener = opener;
   loops_.innermost().relayouts_before = catalog_.relayout_count();
   complete_splits(level);
   boundaries_.open_inner_loop(level);
@@ -300,6 +311,7 @@ void Supersteps::finish(const std::function<void()>& after_last_boundary) {
 
 // Every step makes one, so this allocates nothing and parses no format.
 const std::string& Supersteps::claim(const LoopFrame& frame) {
+  if (is_under_check_) agent_.loop_mark = place_in_its_file(frame.opener);
   const fmt::format_int number(frame.number);
   claim_.clear();
   claim_.append("ending superstep ").append(number.data(), number.size());

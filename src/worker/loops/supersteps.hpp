@@ -21,6 +21,7 @@ class Supersteps {
  public:
   Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& boundaries, LoopStack& loops);
 
+  void note_opener(const void* code) { next_opener_ = code; }
   core::Iteration open_loop(Level level, Index count, core::Site site);
   core::Iteration end_superstep(core::StepId step, core::Ending ending);
   void arrive(LoopFrame& frame, const Excerpt& excerpt = {});
@@ -86,6 +87,7 @@ class Supersteps {
   KeptVariables variables_{loops_};
   BindingSpace binding_space_;
   bool is_under_check_ = is_set(kCheckVariable);
+  const void* next_opener_ = nullptr;
   Chain control_chain_;
   std::string claim_;
   std::string signature_;  // of the first `signed_` declarations

@@ -48,6 +48,7 @@ Blob RoundCarrier::send_over_line(Part& part, const std::string& doing,
                             .publication = std::move(part.publication),
                             .withheld_bytes = part.withheld_bytes};
   message.tally.claim = {self, doing};
+  message.loop_mark = agent_.loop_mark;
   if (part.sources) message.sources.emplace(part.sources->begin(), part.sources->end());
   Blob own;
   if (const auto at = std::ranges::find(message.parcels, self, &Parcel::to);

@@ -10,5 +10,6 @@ taken from an open file. That costs an `open` for each look.
 is two seconds.
 
 **`mmap`.** The first write to a clean page moves the stamp, so a process that maps a file and writes to it is noticed. Further
-writes to a page that is still dirty are not, until the kernel has written it back and it is written to again. Only reading
-every input in full at every look would close that, so it is left: do not keep an input mapped for writing while a job reads it.
+writes to a page that is still dirty are not, until the kernel has written it back and it is written to again. That has since
+been closed: the agent has a file's pages written back before it trusts its stamp, and reads a file on tmpfs again for each save. See
+`ReadsNoNewPartAfterAStoreThroughAnOpenMapping` in `tests/agent/input_checker_test.cpp`.

@@ -13,4 +13,4 @@ could not start.
 
 **Test.** `test_two_plug_ins_may_have_one_name` in `tests/faults/test_found_files.py`.
 
-**Limit.** Two such plug-ins are still refused if no process loads both.
+For plug-ins of which no process loads both, see [two-plug-ins-of-one-name-on-different-ranks-fail-the-job](two-plug-ins-of-one-name-on-different-ranks-fail-the-job.md).

@@ -43,12 +43,12 @@ Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settin
                           {"shape", settings.shape.text()}};
   for (const std::string& argument : arguments) {
     std::error_code ignored;
-    if (!std::filesystem::is_regular_file(argument, ignored)) continue;
-    if (is_script(argument)) {
-      fingerprint[kScriptFact + argument] = digest_of_file(argument);
-    } else if (is_settings(argument)) {
-      fingerprint[kSettingsFact + argument] = digest_of_file(argument);
-    }
+    const bool is_whole = std::filesystem::is_regular_file(argument, ignored);
+    const std::string file = is_whole ? argument : argument.substr(argument.find('=') + 1);
+    if (!std::filesystem::is_regular_file(file, ignored) || !(is_script(file) || is_settings(file)))
+      continue;
+    fingerprint[fmt::format("{}{}{}", is_script(file) ? kScriptFact : kSettingsFact, file,
+                            is_whole ? "" : kInAnOption)] = digest_of_file(file);
   }
   return fingerprint;
 }

@@ -34,7 +34,8 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
     return !ledger.contains(argument_of(name)) && has_changed_state(ledger, name);
   if (name.starts_with(kSideFileOf)) {
     const std::string file = name.substr(kSideFileOf.size());
-    return !is_written(ledger, file) && digest_of_side_files(file) != record.first.detail;
+    return !is_written(ledger, file) && (digest_of_side_files(file) != record.first.detail ||
+                                         has_other_log(ledger, file, contents));
   }
   const bool has_moved = record.first.host == this_host() && record.first.search_path != 0 &&
                          record.first.place != place_of(name, record);
@@ -49,9 +50,8 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   return digest != record.digest && (digest || record.first.host == this_host());
 }
 
-std::map<std::uint64_t, Ledger> logs_after(std::uint64_t earlier_run,
-                                           const std::filesystem::path& directory,
-                                           const DiskRecord& record) {
+LedgerLogs logs_after(std::uint64_t earlier_run, const std::filesystem::path& directory,
+                      const DiskRecord& record) {
   return read_ledger_logs(directory, record.job, [&](std::uint64_t run) {
     return run > earlier_run && (run == record.run || record.link.descends_from(run));
   });
@@ -61,7 +61,7 @@ std::map<std::uint64_t, Ledger> logs_after(std::uint64_t earlier_run,
 std::optional<std::string> find_changed_input(const std::filesystem::path& directory,
                                               const DiskRecord& record,
                                               const std::vector<std::string>& program) try {
-  const std::map<std::uint64_t, Ledger> logs = logs_after(0, directory, record);
+  const std::map<std::uint64_t, Ledger> logs = logs_after(0, directory, record).by_run;
   if (logs.empty()) return "there is no list of the files that it read";
   Ledger ledger;
   for (const auto& [run, log] : logs) {
@@ -92,7 +92,8 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
   }
   if (!saved_in) return false;
   Ledger ledger;
-  for (const auto& [run, log] : logs_after(*saved_in, directory, record)) overlay(ledger, log);
+  for (const auto& [run, log] : logs_after(*saved_in, directory, record).by_run)
+    overlay(ledger, log);
   Contents contents;
   return std::ranges::any_of(ledger, [&](const auto& one) {
     return one.second.accepted_in > *saved_in && !one.first.starts_with(kStateInLoopsOf) &&
@@ -100,6 +101,30 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
   });
 } catch (const std::runtime_error&) {
   return true;
+}
+
+// Reads the record's logs for what the plan must know before it looks at any input. A script or
+// settings file that the job itself has written is no fact of it.
+void heed_logs(Volunteer& self, const DiskRecord& record, const std::filesystem::path& directory,
+               bool& is_damaged, const AgentOptions& options, Reporter& reporter) try {
+  const LedgerLogs logs = logs_after(0, directory, record);
+  is_damaged = !logs.damage.empty();
+  if (is_damaged) reporter.say("a list of the job's inputs is not whole: " + logs.damage);
+  if (options.settings.start_over ||
+      difference(record.fingerprint, without_code(without_settings(self.fingerprint))))
+    return;
+  Names names;
+  const Arguments arguments(options.program, names);
+  std::erase_if(self.fingerprint, [&](const auto& fact) {
+    const std::optional<std::string> file = file_of_fact(fact.first);
+    const auto before = record.fingerprint.find(fact.first);
+    return file && (before == record.fingerprint.end() || *before != fact) &&
+           std::ranges::any_of(logs.by_run, [&](const auto& log) {
+             return is_written(log.second, names.of(*file));
+           });
+  });
+} catch (const std::runtime_error&) {
+  is_damaged = true;
 }
 
 // A job with a save goes on with the versions that it has read, and its workers find out if it
@@ -123,19 +148,25 @@ void mark_if_outdated(Volunteer& self, const DiskRecord& record, const std::vect
 }  // namespace
 
 void mark_own_job_if_outdated(Volunteer& self, const AgentOptions& options, Reporter& reporter) {
-  if (self.record)
-    mark_if_outdated(self, *self.record, self.files, options.directory, options, reporter);
+  if (!self.record) return;
+  heed_logs(self, *self.record, options.directory, self.has_damaged_ledger, options, reporter);
+  mark_if_outdated(self, *self.record, self.files, options.directory, options, reporter);
 }
 
 void mark_archived_job_if_outdated(Volunteer& self, const AgentOptions& options,
                                    Reporter& reporter) {
   const std::optional<DiskRecord>& archived = self.archived.record;
-  if (!archived || (self.record && self.record->finished && self.record->run == archived->run))
+  if (!archived) return;
+  heed_logs(self, *archived, options.archive, self.archived.has_damaged_ledger, options, reporter);
+  if (self.record && self.record->finished && self.record->run == archived->run &&
+      !self.has_damaged_ledger)
     return;
   mark_if_outdated(self, *archived, self.archived.files, options.archive, options, reporter);
 }
 
 bool has_nothing_to_accept(const DiskRecord& record, const AgentOptions& options) {
+  // It may have failed over an observed value, which the flag then takes afresh.
+  if (record.has_failed && record.observes) return false;
   return (options.settings.accept_changed_program || options.settings.accept_changed_inputs) &&
          !find_changed_input(options.directory, record, options.program);
 }

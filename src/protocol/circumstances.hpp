@@ -10,7 +10,8 @@
 namespace polder {
 
 // An earlier run may have accepted a change and saved nothing since, which its records tell. A
-// machine that is seated in a later view may not have been given the run's flags.
+// machine that is seated in a later view may not have been given the run's flags. A run that
+// may differ, as from an older save, cannot tell what was accepted since.
 inline to_worker::Circumstances circumstances_of(const Plan& plan, const Settings& settings,
                                                  ViewNumber view) {
   const auto accepted = plan.entries.find("inputs.accepted");
@@ -19,7 +20,7 @@ inline to_worker::Circumstances circumstances_of(const Plan& plan, const Setting
   return {.run = plan.run,
           .facts = digest_of_facts(plan.fingerprint),
           .may_have_accepted = settings.accept_changed_program || settings.accept_changed_inputs ||
-                               has_accepted || view > ViewNumber{},
+                               has_accepted || plan.may_differ || view > ViewNumber{},
           .may_differ = plan.may_differ,
           .timeline = timeline != plan.entries.end() ? timeline->second.version : plan.run};
 }

@@ -17,6 +17,11 @@ inline constexpr const char* kScriptFact = "script ";
 
 inline constexpr const char* kSettingsFact = "file ";  // then its path
 
+// After the path of either, if it is given as --option=FILE. Records of 0.4.0 lack those facts.
+inline constexpr std::string_view kInAnOption = " (in an option)";
+
+std::optional<std::string> file_of_fact(std::string_view fact);
+
 // Those arguments that hold spaces. Records of format 2 and before may lack it.
 inline constexpr const char* kGroupingFact = "grouping of arguments";
 

@@ -136,6 +136,17 @@ TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
   one.ask(Act::kReadParts, terrain, {{2, 20}});
 }
 
+TEST_F(InputChecker, ReadsNoNewPartOfADatabaseWhoseLogHasChanged) {
+  std::fstream(terrain) << "SQLite format 3";
+  one.ask(Act::kDeclareInParts, terrain);
+  one.ask(Act::kReadParts, terrain, {{1, 10}});
+  std::ofstream(folder / "terrain-wal") << "an edit";
+  one.checker.check_files(Check::kFull);
+  one.ask(Act::kReadParts, terrain, {{1, 10}});
+  const auto read_on = [&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); };
+  EXPECT_THAT(read_on, refuses("terrain has changed"));
+}
+
 TEST_F(InputChecker, ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp) {
   fs::resize_file(terrain, kTooLargeToRead);
   let_rest(terrain);

@@ -198,11 +198,21 @@ def test_a_wait_inside_observe_lasts_through_a_crash(model):
     model.expect_first_version()
 
 
-def test_a_wait_outside_the_loops_is_warned_of_and_then_refused(model):
+def test_a_wait_outside_the_loops_lasts_through_a_crash_and_a_resume(model):
     start_waiting(model, "wait(); rate = lambda: 1")
     put(model, None)
     wait_until_whole(model.job, saved=1)
-    model.job.wait_for(lambda _: "Wait for a file inside observe()" in model.job.stderr)
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    model.stop()
+    model.run()
+    model.expect_first_version()
+
+
+def test_a_wait_excuses_no_later_change(model):
+    start_waiting(model, "os.path.isdir('switch') or wait(); rate = lambda: 1")
+    put(model, None)
+    wait_until_whole(model.job, saved=1)
+    put(model, "folder")
     model.lose_a_machine()
     model.expect_refusal("switch")
 

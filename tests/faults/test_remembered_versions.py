@@ -1,5 +1,6 @@
 """Versions that were read or accepted after the last job save last through a power cut."""
 
+import shutil
 import signal
 
 import pytest
@@ -147,3 +148,100 @@ def test_a_record_type_with_other_fields_is_another_declaration(model):
     model.run("--accept-changed-program")
     model.finish()
     model.expect_refusal("state 'cell'")
+
+
+def flip_a_bit(log):
+    content = bytearray(log.read_bytes())
+    content[60] ^= 1
+    log.write_bytes(content)
+
+
+def make_unreadable(log):
+    log.unlink()
+    log.symlink_to("/proc/self/mem")
+
+
+DAMAGES = {
+    "bit": flip_a_bit,
+    "emptied": lambda log: log.write_bytes(b""),
+    "unreadable": make_unreadable,
+    "torn": lambda log: log.write_bytes(log.read_bytes() + b"what a power cut has left"),
+}
+
+
+def resume_with_damaged_ledgers(model, damage, disks):
+    """An input that only the ledgers know of has changed. Returns the save's superstep."""
+    start(model, "rate", reads_from=EPOCHS)
+    saved = stop(model)
+    model.write("from", str(saved + 2))
+    model.run(NO_SAVES)
+    wait_for_line(model, f"{saved + 3}:1")
+    model.job.kill()
+    for log in list(model.folder.glob(f"job/{disks}/ledgers/inputs-*")):
+        DAMAGES[damage](log)
+    model.write("rate", "2")
+    model.run(NO_SAVES)
+    return saved
+
+
+@pytest.mark.parametrize("damage", ["bit", "emptied", "unreadable"])
+def test_lines_are_printed_anew_if_no_ledger_tells_what_they_rest_on(model, damage):
+    saved = resume_with_damaged_ledgers(model, damage, "m*")
+    result = model.finish()
+    lines = [f"{step}:{1 + (step >= saved + 2)}" for step in range(saved, EPOCHS)]
+    assert result.stdout.split() == [*lines, str((2 * EPOCHS - saved - 2) * RANKS)], result.stderr
+    assert "ledgers/inputs-" in result.stderr and "lines replace" in result.stderr
+
+
+def test_a_torn_end_of_a_ledger_is_no_damage(model):
+    resume_with_damaged_ledgers(model, "torn", "m*")
+    result = model.finish()
+    assert result.status == 1 and "rate has changed" in result.stderr
+    assert "ledgers/inputs-" not in result.stderr
+
+
+def test_one_unreadable_ledger_hinders_no_resume(model):
+    start(model, "rate")
+    saved = stop(model)
+    for log in list(model.folder.glob("job/m1/ledgers/inputs-*")):
+        make_unreadable(log)
+    model.run()
+    expect_lines(model.finish(), saved, 1, EPOCHS)
+
+
+def test_an_older_save_goes_on_with_an_input_that_was_accepted_since(model):
+    start(model, "rate")
+    saved = stop(model)
+    shutil.copytree(model.folder / "job", model.folder / "backup")
+    model.write("rate", "2")
+    newest = saved
+    for flag in "--accept-changed-inputs", "":
+        model.run(f"--save-every job=2 {flag}")
+        model.job.wait_for(lambda status: status["saved"] > newest + 4)
+        newest = stop(model)
+    for save in model.folder.glob("job/m*/saves/job-*"):
+        save.unlink()
+    for saves in model.folder.glob("backup/m*/saves"):
+        disk = model.folder / "job" / saves.parent.name
+        shutil.copytree(saves, disk / "saves", dirs_exist_ok=True)
+    model.run("--accept-older-save")
+    expect_lines(model.finish(), saved, 2, 2 * EPOCHS - saved)
+
+
+def test_a_value_that_failed_the_job_is_observed_afresh_if_changes_are_accepted(model):
+    body = """
+        for epoch in job.once():
+            for step in epoch.pod.supersteps(12):
+                time.sleep(0.2 if os.path.exists("slow") else 0)
+                if step.number == 0:
+                    step.set(own, job.observe(lambda: int(open("feed").read())))
+                assert step.number < 11 or step.get(own) == 0
+        rate = lambda: 1
+    """
+    model.write("feed", "-999")
+    model.shape = f"1x{RANKS}"
+    model.launch(body, options="--save-every pod=1")
+    assert model.job.finish().status == 1
+    model.write("feed", "0")
+    model.run("--accept-changed-inputs")
+    model.expect_first_version()

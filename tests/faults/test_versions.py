@@ -14,7 +14,7 @@ def model(start_job, tmp_path):
 
 
 def start_with_small_files(model):
-    for name in ("argument.dat", "option.toml", "declared.csv", "feed/a/rain", "removed"):
+    for name in ("argument.dat", "option.csv", "declared.csv", "feed/a/rain", "removed"):
         model.write(name, "1")
     model.write("physics/__init__.py", "RATE = 1")
     body = """
@@ -28,11 +28,11 @@ def start_with_small_files(model):
             values = [int(open(name).read()) for name in names]
             return max(physics.RATE, *sizes, *values) + os.path.exists("feed/new")
     """
-    model.start(body, "argument.dat", "--in=option.toml")
+    model.start(body, "argument.dat", "--in=option.csv")
 
 
 def change_small_files(model):
-    for name in ("argument.dat", "option.toml", "declared.csv", "feed/a/rain", "feed/new"):
+    for name in ("argument.dat", "option.csv", "declared.csv", "feed/a/rain", "feed/new"):
         model.write(name, "22")
     model.write("physics/__init__.py", "RATE = 22")
     (model.folder / "removed").unlink()

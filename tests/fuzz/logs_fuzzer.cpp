@@ -40,7 +40,7 @@ void read_ledger_log(FuzzedDataProvider& input) {
   folder.write("ledgers/inputs-of-0000000000000000-run-1",
                entries_from(input, inputs::digest_of_text));
   const auto all_runs = [](std::uint64_t) { return true; };
-  POLDER_ASSERT(inputs::read_ledger_logs(folder.path(), JobId{}, all_runs).contains(1));
+  POLDER_ASSERT(inputs::read_ledger_logs(folder.path(), JobId{}, all_runs).by_run.contains(1));
 }
 
 void read_saved_ledger(FuzzedDataProvider& input) {

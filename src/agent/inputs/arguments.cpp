@@ -18,6 +18,10 @@ bool is_the_jobs_own(const Ledger& ledger, const std::string& name) {
   return is_written(ledger, name) || is_written(ledger, kStateOf + name);
 }
 
+bool is_known(const Ledger& ledger, const std::string& state, std::uint64_t finding) {
+  return ledger.contains(state) && ledger.at(state).parts.find(finding);
+}
+
 std::uint64_t finding_at(const std::string& name) {
   const std::optional<FileStamp> stamp = stamp_of(name);
   if (!stamp) return number_of(Finding::kMissing);
@@ -28,6 +32,8 @@ std::uint64_t finding_at(const std::string& name) {
 // A worker is shown the job's copy, if there is one.
 std::uint64_t finding_shown(const Ledger& ledger, const std::string& name) {
   const auto file = ledger.find(name);
+  if (file != ledger.end() && file->second.kind == Record::Kind::kSmallFolder && !stamp_of(name))
+    return number_of(Finding::kFolder);
   if (file == ledger.end() || !file->second.copied) return finding_at(name);
   return number_of(Finding::kEmptyFile, file->second.size - 1);
 }
@@ -100,8 +106,8 @@ void Arguments::note_worker_start(const Ledger& ledger, bool must_find_the_same)
   }
 }
 
-Arguments::Look Arguments::look(const Ledger& ledger, const std::string& name,
-                                const input_socket::Question& question) {
+Ledger Arguments::look(const Ledger& ledger, const std::string& name,
+                       const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
   const bool is_in_loops = request.place != Place::kOutsideLoops;
   const std::string state = (is_in_loops ? kStateInLoopsOf : kStateOf) + name;
@@ -111,47 +117,46 @@ Arguments::Look Arguments::look(const Ledger& ledger, const std::string& name,
   const auto known = ledger.find(state);
   const auto [earlier, is_first] =
       first_looks_.try_emplace({state, is_of_link}, found, question.process, request.moves);
-  const FirstLook& first = earlier->second;
+  FirstLook& first = earlier->second;
+  if (!is_in_loops && first.found == found) first.askers.try_emplace(request.worker, request.moves);
   if (!is_first && first.found == found) {
     const bool polls = request.place == Place::kInSuperstep && question.process == first.process &&
                        request.moves != first.moves;
     if (!polls || known == ledger.end() || known->second.declared) return {};
-    return {{{state, {.declared = true}}}};
+    return {{state, {.declared = true}}};
   }
-  if (!is_first && is_in_loops) return {{{state, {.written = true}}}};
-  if (!is_first) {
-    return {.hint =
-                fmt::format("{} has changed while the program asked about it outside its loops, "
-                            "so the job will fail if a worker starts again. Wait for a file "
-                            "inside observe()",
-                            name)};
-  }
+  if (!is_first && is_in_loops) return {{state, {.written = true}}};
 
   const std::uint64_t link = link_finding_at(name);
-  const auto is_known = [&](std::uint64_t number) {
-    return known != ledger.end() && known->second.parts.find(number);
-  };
-  if (binding_.contains(state) && request.place != Place::kInSuperstep) {
-    if (!is_known(found) || (is_of_link && !is_known(link))) doubts_.insert(state);
+  if (!is_first) {
+    const auto asker = first.askers.find(request.worker);
+    const bool has_waited = asker != first.askers.end() && asker->second == request.moves;
+    if (!has_waited) return {};
+    // A worker that starts again may have to wait again, for what the job has found before.
+    if (is_known(ledger, state, found)) doubts_.erase(state);
+  } else if (binding_.contains(state) && request.place != Place::kInSuperstep) {
+    if (!is_known(ledger, state, found)) doubts_.emplace(state, found);
+    if (is_of_link && !is_known(ledger, state, link)) doubts_.emplace(state, link);
     return {};
   }
   Record news{.kind = Record::Kind::kState};
   for (const std::uint64_t number : {found, link}) {
-    if (!is_known(number)) news.parts.add(number, 0);
+    if (!is_known(ledger, state, number)) news.parts.add(number, 0);
   }
-  return news.parts.empty() ? Look() : Look{{{state, std::move(news)}}};
+  return news.parts.empty() ? Ledger() : Ledger{{state, std::move(news)}};
 }
 
 void Arguments::judge(const Ledger& ledger) {
-  for (const std::string& state : doubts_) {
+  for (const auto& [state, found] : doubts_) {
     const std::string name = argument_of(state);
-    if (is_the_jobs_own(ledger, name) || is_written(ledger, state)) continue;
+    if (is_the_jobs_own(ledger, name) || is_written(ledger, state) ||
+        is_known(ledger, state, found))
+      continue;
     throw Changed(
         kStateOf + name,
         fmt::format("{} has changed since the job first asked whether it is there, or for its kind "
                     "or size, and a worker that starts again would get another answer. Put it "
-                    "back to resume, or pass --accept-changed-inputs. A program that waits for a "
-                    "file should do so inside observe()",
+                    "back to resume, or pass --accept-changed-inputs",
                     name));
   }
   doubts_.clear();

@@ -2,7 +2,8 @@
 // is there, and its kind and size. All calls block.
 //
 // A worker that starts again runs the code outside its loops again, and must then find what the job
-// found at first. A superstep may find anything, since it may be waiting for a file.
+// found at first, or what a worker has waited for: it saw the change before it ran a superstep with
+// the earlier answer. A superstep may find anything, since it may be waiting for a file.
 #pragma once
 
 #include <set>
@@ -47,11 +48,8 @@ class Arguments {
   // `must_find_the_same` unless these are the first workers of a job, or of an acceptance.
   void note_worker_start(const Ledger& ledger, bool must_find_the_same);
 
-  struct Look {
-    Ledger news;
-    std::string hint;
-  };
-  Look look(const Ledger& ledger, const std::string& name, const input_socket::Question& question);
+  Ledger look(const Ledger& ledger, const std::string& name,
+              const input_socket::Question& question);
 
   // A program may make a folder that it has missed. So what a worker has found is judged only
   // before it says anything. Throws Changed.
@@ -63,6 +61,8 @@ class Arguments {
     std::uint64_t found = 0;
     pid_t process = 0;
     std::uint32_t moves = 0;
+    // The workers that have found the same outside their loops, with their moves at the first time.
+    std::map<std::uint32_t, std::uint32_t> askers;
   };
 
   Names& names_;
@@ -71,7 +71,7 @@ class Arguments {
   std::set<std::string> binding_;  // states that the job knew when the workers started
   // Since then, by state, and by whether the look was at a link.
   std::map<std::pair<std::string, bool>, FirstLook> first_looks_;
-  std::set<std::string> doubts_;  // states
+  std::multimap<std::string, std::uint64_t> doubts_;  // findings, by state
 };
 
 }  // namespace polder::inputs

@@ -8,9 +8,10 @@ namespace polder::inputs {
 
 // A file is not as the job first found it. That ends the job, unless the job has written it.
 struct Changed : UsageError {
-  Changed(std::string changed, const std::string& message)
-      : UsageError(message), name(std::move(changed)) {}
-  std::string name;  // in the ledger
+  Changed(std::string changed, const std::string& message, bool between_hosts = false)
+      : UsageError(message), name(std::move(changed)), is_between_hosts(between_hosts) {}
+  std::string name;       // in the ledger
+  bool is_between_hosts;  // so neither file need have been edited
 };
 
 }  // namespace polder::inputs

@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
-#include <fstream>
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/code/modules.hpp"
@@ -32,13 +30,16 @@ constexpr std::size_t kMostNamesToFollow = 32;
 constexpr std::size_t kMostNotedVersions = 256;
 
 constexpr const char* kNowhere = "/proc/self/no-such-file";
+constexpr const char* kSomeFolder = "/";
 
-bool is_database(const std::string& file) {
-  const std::optional<FileStamp> stamp = stamp_of(file);
-  if (!stamp || !stamp->is_file()) return false;
-  std::array<char, 17> start{};
-  std::ifstream(file, std::ios::binary).read(start.data(), start.size() - 1);
-  return std::string_view(start.data()) == "SQLite format 3";
+std::string list_around(const std::string& name) {
+  const fs::path folder = fs::path(name).parent_path();
+  return kListOfFiles + (folder.empty() ? "." : folder.string());
+}
+
+Answer show_lost_folder(const std::string& name) {
+  return {.other_path = kSomeFolder,
+          .hint = name + " is gone, and the job goes on with its copies of the files in it"};
 }
 
 std::string database_of(const std::string& file) {
@@ -71,15 +72,18 @@ Checker::Checker(const std::vector<std::string>& program, Contents& contents)
       arguments_(program, names_),
       held_(contents) {}
 
-void Checker::refuse(const std::string& name) const {
+void Checker::refuse(const std::string& name, bool is_between_hosts) const {
   const Record* record = find(name);
   const bool is_code = record != nullptr && record->kind == Kind::kCode;
+  const bool is_plug_in = is_code && !name.starts_with(kLibrary) && library_name(name);
   throw Changed(
       name,
       fmt::format(
           "{} has changed since the job first read it, or differs between machines. Put it back to "
           "resume, or pass {}",
-          name, is_code ? "--accept-changed-program" : "--start-over"));
+          is_plug_in ? kLibrary + name : name,
+          is_code ? "--accept-changed-program" : "--start-over"),
+      is_between_hosts);
 }
 
 const Record* Checker::find(const std::string& name) const {
@@ -92,11 +96,12 @@ bool Checker::is_written(const std::string& name) const {
 }
 
 void Checker::learn(const Ledger& news) {
-  if (const std::optional<std::string> name = merge(ledger_, news); name && !is_written(*name))
-    refuse(*name);
+  const std::optional<std::string> conflict = merge(ledger_, news);
   for (const auto& [name, record] : news) {
     if (record.written) held_.forget(name);
   }
+  if (conflict && !is_written(*conflict))
+    refuse(*conflict, find(*conflict)->first.host != news.at(*conflict).first.host);
 }
 
 void Checker::note(const std::string& name, Record record) {
@@ -190,6 +195,7 @@ bool Checker::survey(const std::string& input) {
 
 bool Checker::has_changed(const std::string& input_in_parts) {
   const Listings listings(ledger_, input_in_parts, contents_);
+  if (has_other_log(ledger_, input_in_parts, contents_)) return true;
   const auto opened = opened_.find(input_in_parts);
   if (opened == opened_.end()) return !listings.hold_all();
   return opened->second.has_changed ||
@@ -210,6 +216,10 @@ std::optional<std::uint64_t> Checker::hold(const std::string& name, const std::s
                     is_named ? HeldFiles::Role::kNamedInput : HeldFiles::Role::kOneOfMany);
 }
 
+void Checker::note_flag(const std::string& name) {
+  if (!is_written(name)) note(name, {.written = true});
+}
+
 void Checker::excuse(const std::string& argument) {
   if (!is_written(kStateOf + argument))
     note(kStateOf + argument, {.kind = Kind::kState, .written = true});
@@ -217,27 +227,33 @@ void Checker::excuse(const std::string& argument) {
 
 Answer Checker::answer(const Question& question) {
   const input_socket::Request& request = question.request;
+  if (request.starts_child()) return lend_to_child(question.process);
   const std::string path = request.path.data();
   if (is_kept_by_polder(path) || (request.act == Act::kStatLink && !arguments_.may_be_one(path)))
     return {};
-  const bool may_be_data = request.act == Act::kOpen && !is_script(path) && !path.ends_with(".pyc");
+  const bool may_be_data = (request.act == Act::kOpen || request.act == Act::kUpdate) &&
+                           !is_script(path) && !path.ends_with(".pyc");
   if (request.act == Act::kStart || (may_be_data && names_.adopted_count() <= kMostNamesToFollow))
     names_.follow_links();
-  const std::string name = names_.of(path);
-  Arguments::Look look;
-  if (arguments_.recognize(name, question.process) && input_socket::looks(request.act) &&
-      !is_script(name)) {
+  const bool may_be_open = request.act == Act::kUpdate || request.act == Act::kWrite;
+  const std::string name = may_be_open ? name_of_updated(question) : names_.of(path);
+  const bool misses =
+      request.act == Act::kUpdate && (request.flags & O_CREAT) == 0 && !stamp_of(name);
+  const bool looks = input_socket::looks(request.act) || misses ||
+                     (request.act == Act::kUpdate &&
+                      request.place != input_socket::Place::kInObserve && find(kStateOf + name));
+  Ledger findings;
+  if (arguments_.recognize(name, question.process) && looks && !is_script(name)) {
     if (request.place != input_socket::Place::kInObserve) {
-      look = arguments_.look(ledger_, name, question);
+      findings = arguments_.look(ledger_, name, question);
     } else if (!declared_.contains(name) && request.act != Act::kResolve) {
       if (request.act == Act::kOpen) excuse(name);
       return {};
     }
   }
-  for (auto& [state, record] : look.news) note(state, std::move(record));
+  for (auto& [state, record] : findings) note(state, std::move(record));
 
   Answer answer = act_on(name, question);
-  if (answer.hint.empty()) answer.hint = std::move(look.hint);
   if (!input_socket::changes(request.act)) return answer;
   forget_versions(name);
   for (const std::string& argument : arguments_.touched_by(name, request.act != Act::kMake)) {
@@ -250,7 +266,6 @@ Answer Checker::answer(const Question& question) {
 Answer Checker::act_on(const std::string& name, const Question& question) {
   const input_socket::Request& request = question.request;
   const std::string path = request.path.data();
-  Process& process = processes_[question.process];
   switch (request.act) {
     case Act::kOpen:
     case Act::kStat:
@@ -269,7 +284,7 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kWrite:
       return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
     case Act::kRemove:
-      return find(name) && !find(name)->is_folder() ? write(name) : Answer();
+      return remove(name);
     case Act::kSetAttribute:
     case Act::kEndStretch:
     case Act::kBeginStretch:
@@ -280,10 +295,10 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kMake:
       return add_to_folder(name);
     case Act::kLoad:
-      load(path, library_name(path), process);
+      load(path, role_of_library(request), question);
       break;
     case Act::kRun:
-      load(path, "program " + fs::path(path).filename().string(), process);
+      load(path, "program " + fs::path(path).filename().string(), question);
       break;
     case Act::kStart:
       if (!request.is_redirected) declare_arguments(request);
@@ -302,6 +317,10 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
 Answer Checker::read(const std::string& name, const Question& question) {
   const bool opens = question.request.act == Act::kOpen;
   Process& process = processes_[question.process];
+  if (is_lost_folder(name)) {
+    if (opens || question.request.flags != O_RDONLY) refuse(kListOfFiles + name);
+    return show_lost_folder(name);
+  }
   if (!find(name)) {
     if (is_script(name)) {
       if (const std::optional<Answer> hidden = note_script(name, process)) return *hidden;
@@ -316,8 +335,13 @@ Answer Checker::read(const std::string& name, const Question& question) {
   if (is_module(name) && find(name)) process.sees_first(name);
   const Record* record = find(name);
   if (!record || record->written || record->kind > Kind::kCode) return {};
-  if (record->copied || (can_copy(*record) && contents_.digest_of(name) == record->digest))
-    return read_copy(name, *record);
+  if (opens && (declared_.contains(name) || arguments_.contains(name))) watch_log(name);
+  if (record->copied || (can_copy(*record) && contents_.digest_of(name) == record->digest)) {
+    // Whoever keeps a copy open would not see what the job writes to the file.
+    if (!is_updated(name) || contents_.digest_of(name) != record->digest)
+      return read_copy(name, *record);
+    if (opens) readers_[name].insert(question.process);
+  }
   if (!opens && record->kind != Kind::kCode) return {};
   std::error_code missing;
   const std::string path = question.request.path.data();  // it may be a link's former target
@@ -333,6 +357,7 @@ Answer Checker::read(const std::string& name, const Question& question) {
 Answer Checker::read_entry(const std::string& name) {
   const Record* record = find(name);
   std::error_code missing;
+  if (is_lost_folder(name) && !fs::is_symlink(name, missing)) return show_lost_folder(name);
   const bool needs_copy = record && record->copied && !record->written &&
                           !fs::is_symlink(name, missing) &&
                           contents_.digest_of(name) != record->digest;
@@ -374,6 +399,7 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
 Answer Checker::read_copy(const std::string& name, const Record& record) {
   Answer answer;
   if (contents_.digest_of(name) != record.digest) {
+    if (is_lent(name)) refuse(name);  // which shows it to be the job's own doing
     answer.hint = fmt::format(
         "{} has changed, and the job goes on with its copy of the old one. To use the new one, {}",
         name,
@@ -410,36 +436,33 @@ Answer Checker::write(const std::string& name) {
 // Nor is the list of files in an input folder, once the job adds to it.
 Answer Checker::add_to_folder(const std::string& name) {
   if (!folder_of(ledger_, name) || stamp_of(name)) return {};
-  const fs::path folder = fs::path(name).parent_path();
-  const std::string list = kListOfFiles + (folder.empty() ? "." : folder.string());
-  if (!is_written(list)) note(list, {.written = true});
+  note_flag(list_around(name));
   return {.needs_store = true};
 }
 
-// SQLite opens a file like this merely to read it, and its worker says so before it does write.
-// A copy could not be opened so.
-Answer Checker::update(const std::string& name, const Question& question) {
-  const bool may_be_input = find(name) || arguments_.contains(name) || folder_of(ledger_, name);
-  if (!declared_.contains(name) && !(may_be_input && is_database(name))) return write(name);
-  if (!find(name)) {
-    if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
-      if (ledger_.at(*folder).kind != Kind::kSmallFolder)
-        return read_from_folder(*folder, name, question);
-      refuse(kListOfFiles + *folder);
-    }
-    note_file(name, Kind::kData, false);
+Answer Checker::remove(const std::string& name) {
+  Answer answer = find(name) && !find(name)->is_folder() ? write(name) : Answer();
+  for (const std::string& list : {kListOfFiles + name, list_around(name)}) {
+    if (!find(list) || !stamp_of_link(name)) continue;
+    note_flag(list);
+    answer.needs_store = true;
   }
-  const Record* record = find(name);
-  if (!record || record->written || record->kind != Kind::kData) return {};
-  if (hold(name, name) != record->digest) refuse(name);
-  if (is_database(name)) {
-    note_folder_digest(kLogOf + name);
-    unwatched_.insert(kLogOf + name);
+  return answer;
+}
+
+// It was in a small input, so the job has copies of its files.
+bool Checker::is_lost_folder(const std::string& name) const {
+  if (!find(kListOfFiles + name) || stamp_of(name)) return false;
+  for (fs::path gone = name; gone.has_relative_path() && !stamp_of(gone);
+       gone = gone.parent_path()) {
+    if (is_written(kListOfFiles + gone.string())) return false;
   }
-  return {};
+  const std::optional<std::string> input = find(name) ? name : folder_of(ledger_, name);
+  return input && find(*input)->kind == Kind::kSmallFolder;
 }
 
 void Checker::list(const std::string& name) {
+  if (is_lost_folder(name)) refuse(kListOfFiles + name);
   const std::optional<std::string> folder = find(name) ? name : folder_of(ledger_, name);
   const std::optional<FileStamp> stamp = stamp_of(name);
   if (!stamp || !stamp->is_folder() || !folder || !find(*folder)->is_folder()) return;
@@ -470,6 +493,7 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
   if (in_parts && stamp && stamp->is_file() && !find(kSideFileOf + name)) {
     note(kSideFileOf + name,
          {.kind = Kind::kData, .first = {.detail = digest_of_side_files(name)}});
+    if (digest_by_name(kLogOf + name, contents_) != 0) note_folder_digest(kLogOf + name);
   }
   if (request.act == Act::kDeclare) declared_.insert(name);
   if (request.act != Act::kStart && !record->declared) note(name, {.declared = true});
@@ -527,7 +551,9 @@ Answer Checker::read_parts(const std::string& name, std::span<const input_socket
 }
 
 void Checker::check_files(Check check) {
+  const std::vector<std::string> closed = closed_files();
   if (const std::optional<std::string> name = held_.find_edited(check)) refuse(*name);
+  for (const std::string& name : closed) held_.forget(name);
   if (check == Check::kFull) {
     if (const std::optional<std::string> name = contents_.blocks().find_stored_into())
       refuse(*name);

@@ -34,9 +34,14 @@ class Checker {
     code_accepted_in_ = code_in_run;
     data_accepted_in_ = data_in_run;
   }
+  void begin(std::uint64_t run) { run_ = run; }
+  void end_loans();  // once this machine's workers have ended for good
   void note_file(const std::string& name, Record::Kind kind, bool may_copy);
 
-  void note_worker_start(bool is_restart) { arguments_.note_worker_start(ledger_, is_restart); }
+  void note_worker_start(bool is_restart, bool is_from_a_save = false) {
+    arguments_.note_worker_start(ledger_, is_restart);
+    restored_at_ns_ = is_from_a_save ? now_ns() : 0;
+  }
   Answer answer(const Question& question);
   void learn(const Ledger& news);
   void check_files(Check check);
@@ -48,12 +53,14 @@ class Checker {
 
   const Names& names() const { return names_; }
   bool is_written(const std::string& name) const;
+  bool is_own_doing(const Changed& change);  // then the file counts as written from now on
   const Ledger& ledger() const { return ledger_; }
 
   // What has come up on this machine since the last call.
   Ledger take_news() { return std::exchange(news_, {}); }
 
-  [[noreturn]] void refuse(const std::string& name) const;  // throws Changed
+  // Throws Changed.
+  [[noreturn]] void refuse(const std::string& name, bool is_between_hosts = false) const;
   void refuse_if_declared(const std::string& folder, const std::string& changed_file) {
     changed_folders_[folder] = changed_file;
   }
@@ -69,6 +76,7 @@ class Checker {
 
   bool can_copy(const Record& record) const;
   std::optional<std::uint64_t> hold(const std::string& name, const std::string& path);
+  void note_flag(const std::string& name);
   void excuse(const std::string& argument);
 
   Answer act_on(const std::string& name, const Question& question);
@@ -80,7 +88,8 @@ class Checker {
   Answer read_entry(const std::string& name);
   Answer write(const std::string& name);
   Answer add_to_folder(const std::string& name);
-  Answer update(const std::string& name, const Question& question);
+  Answer remove(const std::string& name);
+  bool is_lost_folder(const std::string& name) const;
   void list(const std::string& name);
   void list_all(const std::string& name);
   Answer declare(const std::string& name, const input_socket::Request& request);
@@ -97,7 +106,22 @@ class Checker {
   void refuse_if_new(const std::string& module) const;
   std::optional<Answer> note_script(const std::string& name, const Process& process);
   void list_code(const std::string& folder);
-  void load(const std::string& path, std::optional<std::string> role, Process& process);
+  void load(const std::string& path, std::optional<std::string> role, const Question& question);
+  std::optional<std::string> role_of_library(const input_socket::Request& request) const;
+  void refuse_other_plug_in(const std::string& name, std::uint64_t digest,
+                            const Process& process) const;
+
+  // In checker_of_updates.cpp.
+  bool is_updated(const std::string& name) const;
+  bool is_lent(const std::string& name) const;
+  bool may_be_input(const std::string& name, const Question& question) const;
+  std::string name_of_updated(const Question& question) const;
+  Answer update(const std::string& name, const Question& question);
+  Answer update_copy(const std::string& name, const Question& question);
+  Answer lend(const std::string& name);
+  Answer lend_to_child(pid_t process);
+  std::vector<std::string> closed_files();
+  void watch_log(const std::string& name);  // if it is a database
 
   static constexpr std::size_t kMostRecentFiles = 64;
 
@@ -114,6 +138,8 @@ class Checker {
   Arguments arguments_;
   Ledger ledger_;
   Ledger news_;
+  std::uint64_t run_ = 0;
+  std::int64_t restored_at_ns_ = 0;  // 0 unless the workers have started from a save
   std::uint64_t code_accepted_in_ = 0;
   std::uint64_t data_accepted_in_ = 0;
   std::set<std::string> declared_;
@@ -123,6 +149,9 @@ class Checker {
   std::map<std::string, Survey> surveys_;  // that are under way
   std::size_t noted_versions_ = 0;
   HeldFiles held_;
+  std::map<std::string, std::string> updated_;  // names, by real path
+  std::map<pid_t, std::string> updated_copies_;
+  std::map<std::string, std::set<pid_t>> readers_;  // of the file itself, where a copy may exist
   Processes processes_;
   std::set<std::string> plain_folders_;  // that were listed, and hold no modules
 };

@@ -68,9 +68,36 @@ void Checker::list_code(const std::string& folder) {
   plain_folders_.insert(folder);
 }
 
+// A plug-in that is loaded by its path has none, unless the ledger has one for that file name.
+std::optional<std::string> Checker::role_of_library(const input_socket::Request& request) const {
+  const std::filesystem::path path = request.path.data();
+  std::optional<std::string> role = library_name(path);
+  if (!role || !request.is_plug_in() || find(*role)) return role;
+  const auto searched = find_library(path.filename());
+  std::error_code missing;
+  return searched && equivalent(*searched, path, missing) ? role : std::nullopt;
+}
+
+// For a worker on its way back to a save. It loads what it had loaded before, so a plug-in that is
+// new to the job stands in for another.
+void Checker::refuse_other_plug_in(const std::string& name, std::uint64_t digest,
+                                   const Process& process) const {
+  std::optional<std::string> replaced;
+  for (const auto& [other, known] : ledger_) {
+    if (known.written || library_name(known.first.path) != library_name(name)) continue;
+    if (known.digest == digest) return;
+    const bool is_accepted_now = code_accepted_in_ != 0 && known.accepted_in == code_accepted_in_;
+    if (!process.has_seen(other) && !is_accepted_now && known.first.time_ns < restored_at_ns_)
+      replaced = other;
+  }
+  if (replaced) refuse_code(*replaced, name + " is loaded in its place");
+}
+
 // What is searched for has the name of its role, wherever it was found. The job's fingerprint
 // covers the program of the command.
-void Checker::load(const std::string& path, std::optional<std::string> role, Process& process) {
+void Checker::load(const std::string& path, std::optional<std::string> role,
+                   const Question& question) {
+  Process& process = processes_[question.process];
   const std::optional<FileStamp> stamp = stamp_of(path);
   if (stamp && program_ && stamp->is_same_file_here(*program_)) return;
   const std::string own = names_.of(path);
@@ -87,6 +114,8 @@ void Checker::load(const std::string& path, std::optional<std::string> role, Pro
   if (record && record->digest != *digest) refuse(name);
   if (!record) {
     refuse_namesake(name, *digest, process);
+    if (!role && library_name(name) && question.request.moves <= 1)
+      refuse_other_plug_in(name, *digest, process);
     if (is_for_import(name)) refuse_if_new(name);
     note(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
   }

@@ -70,6 +70,7 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
 Gate::~Gate() {
   server_loop_.stop();
   thread_.join();
+  server_.end();
   if (has_finished_) server_.order().remove_notes();
 }
 

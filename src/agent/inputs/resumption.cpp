@@ -29,7 +29,7 @@ void Resumption::add_logs(SavedLedger& saved) const {
   };
   Ledger logged = acceptances.inherited();
   for (const std::filesystem::path& directory : {options.directory, options.archive}) {
-    for (const auto& [its_run, log] : read_ledger_logs(directory, job, is_since_the_save))
+    for (const auto& [its_run, log] : read_ledger_logs(directory, job, is_since_the_save).by_run)
       overlay(logged, log);
   }
   // The save does not rest on these, and the job may have failed over that file.

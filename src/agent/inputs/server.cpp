@@ -47,7 +47,8 @@ void Server::guarded(const std::function<void()>& work) {
 }
 
 void Server::serve(const Caller& caller) {
-  if (caller.question.request.act >= input_socket::Act::kSetAttribute)
+  const input_socket::Request& request = caller.question.request;
+  if (request.act >= input_socket::Act::kSetAttribute && !request.starts_child())
     return listener_.answer(caller.question, order_.answer(caller.question));
   const std::size_t copies = contents_.copy_count();
   Answer answer;
@@ -113,7 +114,8 @@ void Server::doubt(std::function<void()> then) {
 void Server::doubt(const Changed& change, std::function<void()> if_written) {
   if (checker_.is_written(change.name)) throw change;
   doubt([=, this] {
-    if (!checker_.is_written(change.name)) throw change;
+    if (!checker_.is_own_doing(change)) throw change;
+    share(checker_.take_news());
     if_written();
   });
 }
@@ -181,6 +183,7 @@ void Server::begin(const Plan& plan) {
   job_ = plan.job;
   run_ = plan.run;
   link_ = plan.link;
+  checker_.begin(run_);
   acceptances_.inherit(plan.entries);
   const Settings& settings = options_.settings;
   checker_.accept(settings.accept_changed_program ? run_ : 0,
@@ -214,6 +217,20 @@ void Server::audit(Check depth) {
     check([this] { checker_.check_arguments(); });
     check([this, depth] { checker_.check_files(depth); });
   });
+  sync_log();
+}
+
+// The store may be gone, so only this machine's log takes the news.
+void Server::end() {
+  try {
+    checker_.take_news();
+    checker_.end_loans();
+  } catch (const std::runtime_error&) {
+    return;  // the loans stand, as after a crash
+  }
+  const Ledger news = checker_.take_news();
+  if (news.empty()) return;
+  log_.add(encode(news).header);
   sync_log();
 }
 
@@ -254,8 +271,8 @@ void Server::restore(const Chain& chain, std::uint64_t edition, bool is_rollback
     share(checker_.take_news());
     record_acceptances();
   });
-  checker_.note_worker_start(is_rollback ||
-                             (!chain.empty() && !options_.settings.accept_changed_inputs));
+  checker_.note_worker_start(
+      is_rollback || (!chain.empty() && !options_.settings.accept_changed_inputs), !chain.empty());
   show_what_needs_checks();
 }
 

@@ -38,6 +38,7 @@ class Server {
 
   changes::OrderKeeper& order() { return order_; }
   void begin(const Plan& plan);
+  void end();  // after its loop and the workers have
   void hear(const StoreEntry& entry);
   void hurry() { publisher_.hurry(); }  // something waits for it to settle
 

@@ -63,6 +63,26 @@ ssize_t converse(int line, const char* agent, std::span<iovec> request, Path& an
   }
 }
 
+int needs_library(dl_phdr_info* object, std::size_t /*size*/, void* file_name) {
+  // NOLINTBEGIN(*-to-ptr)
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    const auto* first = reinterpret_cast<const ElfW(Dyn)*>(object->dlpi_addr + segment.p_vaddr);
+    ElfW(Addr) names = 0;
+    for (const auto* entry = first; entry->d_tag != DT_NULL; ++entry) {
+      if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr;
+    }
+    if (names < object->dlpi_addr) names += object->dlpi_addr;  // not every loader has added it
+    for (const auto* entry = first; entry->d_tag != DT_NULL; ++entry) {
+      const auto* name = reinterpret_cast<const char*>(names + entry->d_un.d_val);
+      if (entry->d_tag == DT_NEEDED && std::strcmp(name, static_cast<char*>(file_name)) == 0)
+        return 1;
+    }
+  }
+  // NOLINTEND(*-to-ptr)
+  return 0;
+}
+
 }  // namespace
 
 socklen_t address_of(const char* name, sockaddr_un& address) {
@@ -120,7 +140,10 @@ void report_loaded_code() {
       return 0;
     const char* path = is_executable ? executable.data() : object->dlpi_name;
     Path unused;
-    if (std::strchr(path, '/') != nullptr) ask(Act::kLoad, AT_FDCWD, path, unused);
+    const char* const slash = std::strrchr(path, '/');
+    if (slash == nullptr || is_of_the_system(path)) return 0;
+    const bool is_needed = ::dl_iterate_phdr(needs_library, const_cast<char*>(slash + 1)) != 0;
+    ask(Act::kLoad, AT_FDCWD, path, {is_needed ? O_RDONLY : kPlugIn}, unused);
     return 0;
   };
   ::dl_iterate_phdr(report, nullptr);

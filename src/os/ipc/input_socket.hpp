@@ -67,6 +67,8 @@ enum class Place : std::uint8_t {
 
 using Path = std::array<char, PATH_MAX>;
 
+inline constexpr int kPlugIn = O_RDONLY | O_NOCTTY;
+
 // The parts follow it, in the same datagram. Raise kChannelVersion with any change, or a worker of
 // another release would hang where it should be refused.
 struct Request {
@@ -84,6 +86,12 @@ struct Request {
   // the worker holds a file.
   bool starts_child() const { return act == Act::kSetAttribute && flags == O_WRONLY; }
   bool syncs() const { return act == Act::kEndStretch && flags == O_SYNC; }
+
+  // Of kUpdate: the process will not say when it writes. Streams never have this flag here, and
+  // shells hand descriptors on to them.
+  bool lends() const { return (flags & O_CLOEXEC) == 0; }
+  // Of kLoad: no other code needs it by name, so the program has loaded it itself.
+  bool is_plug_in() const { return flags == kPlugIn; }
 
   bool renames() const { return renamed[0] != '\0'; }
   bool writes() const { return renames() || (!looks(act) && (flags & O_ACCMODE) != O_RDONLY); }

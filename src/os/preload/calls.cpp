@@ -25,6 +25,7 @@
 #include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/open_copies.hpp"
+#include "os/preload/updated_files.hpp"
 
 namespace {
 
@@ -32,9 +33,6 @@ using namespace polder::preload;
 using polder::input_socket::Act;
 using polder::input_socket::kDone;
 using polder::input_socket::kShadowsFolder;
-
-// By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
-std::array<std::atomic<bool>, 1 << 16> only_read;
 
 constexpr int kMostTries = 3;
 
@@ -152,7 +150,8 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
       undo(opened);
       continue;
     }
-    only_read[descriptor % only_read.size()] = act == Act::kUpdate;
+    const bool is_diverted = file.is_copy() ? file.is_shadow() : file.path() != path;
+    if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
@@ -458,14 +457,6 @@ int link(const char* from, const char* to) noexcept {
   return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
 }
 
-// This is how SQLite writes.
-ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
-  if (file >= 0 && only_read[file % only_read.size()].exchange(false)) {
-    const Redirected written(Act::kWrite, file, ".");
-  }
-  return POLDER_NEXT(pwrite)(file, bytes, count, offset);
-}
-
 int creat(const char* path, mode_t mode) {
   return open_at(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
 }
@@ -490,7 +481,6 @@ asm(R"(
   also mkstemps64, mkstemps
   also mkostemp64, mkostemp
   also mkostemps64, mkostemps
-  also pwrite64, pwrite
   also scandir64, scandir
   also glob64, glob
   also ftw64, ftw

@@ -93,7 +93,9 @@ Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
     trace.has_files = with_files.contains(job);
     trace.is_alike =
         !difference(trace.record().fingerprint, without_code(without_settings(command)));
-    trace.is_done = trace.record().finished && trace.record().fingerprint == command;
+    // The ledger tells whether a file matters that only one of the two has.
+    trace.is_done = trace.record().finished && !difference(trace.record().fingerprint, command) &&
+                    without_files(trace.record().fingerprint) == without_files(command);
   }
   return traces;
 }

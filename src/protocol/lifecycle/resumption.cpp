@@ -146,6 +146,24 @@ bool has_nothing_to_accept(const DiskRecord& last, const std::vector<Volunteer>&
   return !own.empty() && std::ranges::all_of(own, &Volunteer::has_nothing_to_accept);
 }
 
+// A disk's ledger has all that its record rests on. So it takes a sound one that has got as far.
+bool has_forgotten_inputs(JobId job, const std::vector<Volunteer>& disks) {
+  std::optional<std::tuple<std::uint64_t, bool, Round>> sound;
+  auto damaged = sound;
+  const auto look_at = [&](const auto& folder) {
+    const std::optional<DiskRecord>& record = folder.record;
+    if (!record || record->job != job) return;
+    const bool is_over = record->finished || record->was_stopped;
+    auto& best = folder.has_damaged_ledger ? damaged : sound;
+    best = std::max(best, {{record->run, is_over, is_over ? Round{} : record->printed}});
+  };
+  for (const Volunteer& disk : disks) {
+    look_at(disk);
+    look_at(disk.archived);
+  }
+  return damaged > sound;
+}
+
 void keep_as_fallback(const Shape& shape, Origins lines, Plan& plan) {
   const Seating seating(shape, plan.machines);
   if (lines.superstep() == Superstep{} || lines.seat_count != seating.seats().count) return;
@@ -215,8 +233,9 @@ Ending shortage(const Settings& settings, std::string reason) {
 }
 
 bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
-  return std::ranges::any_of(disks,
-                             [&](const Volunteer& disk) { return disk.outdated.contains(job); });
+  return has_forgotten_inputs(job, disks) || std::ranges::any_of(disks, [&](const Volunteer& disk) {
+           return disk.outdated.contains(job);
+         });
 }
 
 std::optional<Ending> resume(const Settings& settings, const Past& past,
@@ -228,6 +247,13 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   const Superstep unrecorded = !is_chosen ? save_of_lost_records(past, disks) : Superstep{};
   if (origins.superstep() > Superstep{} && unrecorded > origins.superstep())
     last.job_save = std::max(last.job_save, unrecorded);
+  // Only a machine with a ledger knows which of these are the job's own output.
+  for (const Volunteer& disk : disks) {
+    if (!disk.record || disk.record->job != last.job) continue;
+    std::erase_if(plan.fingerprint, [&](const auto& fact) {
+      return fact.first.ends_with(kInAnOption) && !disk.fingerprint.contains(fact.first);
+    });
+  }
   const bool differs = difference(last.fingerprint, plan.fingerprint).has_value();
   const bool has_no_save = std::max(origins.superstep(), last.job_save) == Superstep{};
   const bool is_accepted = settings.accept_changed_inputs &&
@@ -259,7 +285,8 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   if (!put_back) {
     plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
   }
-  const bool had_other_inputs = is_outdated(last.job, disks) && origins.run != last.run;
+  const bool had_other_inputs = has_forgotten_inputs(last.job, disks) ||
+                                (is_outdated(last.job, disks) && origins.run != last.run);
   start_from(std::move(origins), past, disks, is_changed || had_other_inputs, plan);
   if (plan.former_seat_count) regroup_as_a_line(plan);
   if (plan.resumes_a_halt)

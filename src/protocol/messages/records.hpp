@@ -124,7 +124,8 @@ struct ArchiveOffer {
   std::vector<SaveFile> files;  // not verified
   bool is_in_use = false;       // by a run that is alive
   std::set<JobId> unrecorded;   // the jobs that have files there, if the record cannot be read
-  POLDER_FIELDS(folder, record, files, is_in_use, unrecorded)
+  bool has_damaged_ledger = false;
+  POLDER_FIELDS(folder, record, files, is_in_use, unrecorded, has_damaged_ledger)
 };
 
 // Of a machine that has lately been sick.
@@ -161,10 +162,11 @@ struct Volunteer {
   std::optional<Exclusion> exclusion;
   // It was told to accept changes, but all that its record's run has read is as it was.
   bool has_nothing_to_accept = false;
+  bool has_damaged_ledger = false;  // so it cannot tell all that its record's job has read
   POLDER_FIELDS(host_number, exclusion, is_unchartered, memory_bytes, causes, member, founder,
                 standby, fingerprint, record, files, archived, lost_record, unread_file, machines,
                 start_over, resume_from, own_job, former_job, callers, outdated, own_run,
-                has_nothing_to_accept)
+                has_nothing_to_accept, has_damaged_ledger)
 };
 
 enum class Symptom : std::uint8_t {

@@ -28,4 +28,13 @@ std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& c
   return sum;
 }
 
+bool has_other_log(const Ledger& ledger, const std::string& name, Contents& contents) {
+  const std::optional<std::uint64_t> now = digest_by_name(kLogOf + name, contents);
+  if (ledger.contains(kLogOf + name)) return now != ledger.at(kLogOf + name).digest;
+  // 0.4.0 noted none, so a log that is older than the job's first look is no change.
+  const std::optional<FileStamp> log = stamp_of(target_of(name) + "-wal");
+  return now != 0 && log && ledger.contains(name) &&
+         nanoseconds_of(log->modified + tick_of(log->modified)) > ledger.at(name).first.time_ns;
+}
+
 }  // namespace polder::inputs

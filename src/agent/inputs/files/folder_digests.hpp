@@ -31,4 +31,7 @@ inline auto all_entries_of(const std::filesystem::path& folder) {
 // throws std::system_error if a folder cannot.
 std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents);
 
+// Of a file that is read in parts, whose log has a record only if it held anything at first.
+bool has_other_log(const Ledger& ledger, const std::string& name, Contents& contents);
+
 }  // namespace polder::inputs

@@ -97,6 +97,11 @@ Ledger Listings::take(bool long_ago) const {
   return {{fmt::format("{}{:016x}", prefix_of(input_), sum), std::move(listing)}};
 }
 
+bool Listings::include(const std::string& file) const {
+  return std::ranges::any_of(
+      listings_, [&](const Record* one) { return one->parts.find(key_of(file)).has_value(); });
+}
+
 bool Listings::hold(const std::string& file) const {
   const auto holds = [&](const Record* listing) {
     const std::optional<std::uint64_t> then = listing->parts.find(key_of(file));

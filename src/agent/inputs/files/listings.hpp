@@ -30,6 +30,7 @@ class Listings {
 
   // A file that was missing has to stay so.
   bool hold(const std::string& file) const;
+  bool include(const std::string& file) const;  // in whichever version
   bool hold_all() const;
 
  private:

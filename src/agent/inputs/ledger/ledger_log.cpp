@@ -17,6 +17,28 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A log whose name ends so begins with an entry that says how many bytes after it are synced.
+constexpr std::string_view kCounted = "-counted";
+
+std::string count_entry(std::uint64_t bytes) { return log_entry(encode(bytes).header); }
+const std::size_t kCountBytes = count_entry(0).size();
+
+// Returns whether it has all that was ever synced. Nothing rests on what a power cut has torn.
+bool read_log(const fs::path& file, Ledger& ledger) {
+  const std::string entries = read_file(file);
+  std::string_view rest = entries;
+  std::optional<std::uint64_t> synced = 0;
+  if (file.native().ends_with(kCounted)) {
+    const auto count = take_log_entry(rest);
+    synced = count ? std::optional(decode<std::uint64_t>(*count)) : std::nullopt;
+    rest = std::string_view(entries).substr(std::min(kCountBytes, entries.size()));
+  }
+  const std::size_t all = rest.size();
+  while (const auto entry = take_log_entry(rest)) overlay(ledger, decode<Ledger>(*entry));
+  migration::upgrade_arguments(ledger);
+  return synced && all - rest.size() >= *synced;
+}
+
 std::string prefix_of(JobId job) {
   return fmt::format("{}{:016x}-run-", kLedgerPrefix, static_cast<std::uint64_t>(job));
 }
@@ -40,7 +62,9 @@ void remove_earlier_logs(const fs::path& directory, const DiskRecord& record) {
 void LedgerLog::File::append(std::string_view bytes) {
   if (bytes.empty()) return;
   const std::string what = "cannot write " + path.string();
-  write_all_at(descriptor.get(), bytes, size, what);
+  write_all_at(descriptor.get(), bytes, kCountBytes + size, what);
+  checked(::fdatasync(descriptor.get()), what);
+  write_all_at(descriptor.get(), count_entry(size + bytes.size()), 0, what);
   checked(::fdatasync(descriptor.get()), what);
   size += bytes.size();
 }
@@ -48,9 +72,9 @@ void LedgerLog::File::append(std::string_view bytes) {
 LedgerLog::File LedgerLog::create(const fs::path& directory, JobId job, std::uint64_t run) {
   const fs::path path =
       directory / kLedgersFolder /
-      fmt::format("{}{:016x}-{:08x}", prefix_of(job), run, std::random_device()());
+      fmt::format("{}{:016x}-{:08x}{}", prefix_of(job), run, std::random_device()(), kCounted);
   create_directories_durably(path.parent_path());
-  write_durably(path, "");
+  write_durably(path, count_entry(0));
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
   return {path, Descriptor(checked(descriptor, "cannot open " + path.string()))};
 }
@@ -95,7 +119,8 @@ void LedgerLog::sync_for(const DiskRecord& record) {
     if (!archived_.descriptor) archived_ = create(archive_, record.job, record.run);
     std::string bytes(synced_ - archived_.size, '\0');
     std::ifstream own(own_.path, std::ios::binary);
-    if (!own.seekg(static_cast<std::streamoff>(archived_.size)).read(bytes.data(), ssize(bytes)))
+    if (!own.seekg(static_cast<std::streamoff>(kCountBytes + archived_.size))
+             .read(bytes.data(), ssize(bytes)))
       throw std::system_error(EIO, std::generic_category(), "cannot read " + own_.path.string());
     archived_.append(bytes);
   }
@@ -108,25 +133,30 @@ void LedgerLog::sync_for(const DiskRecord& record) {
   if (keeps_archive) remove_earlier_logs(archive_, record);
 }
 
-std::map<std::uint64_t, Ledger> read_ledger_logs(
-    const fs::path& directory, JobId job, const std::function<bool(std::uint64_t run)>& is_wanted) {
-  std::map<std::uint64_t, Ledger> ledgers;
-  if (directory.empty()) return ledgers;
-  for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
-    const std::optional<std::uint64_t> run = run_of(file, job);
-    if (!run || !is_wanted(*run)) continue;
+LedgerLogs read_ledger_logs(const fs::path& directory, JobId job,
+                            const std::function<bool(std::uint64_t run)>& is_wanted) {
+  LedgerLogs logs;
+  if (directory.empty()) return logs;
+  const auto noting_errors = [&](const auto& read) {
     try {
-      const std::string entries = read_file(file);
-      std::string_view rest = entries;  // nothing rests on an entry that a power cut has torn
-      while (const auto entry = take_log_entry(rest))
-        overlay(ledgers[*run], decode<Ledger>(*entry));
-      migration::upgrade_arguments(ledgers[*run]);
+      read();
     } catch (const std::system_error& error) {
       // A running agent has renamed it, or has no more need of it.
-      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      if (error.code() != std::errc::no_such_file_or_directory) logs.damage = error.what();
     }
-  }
-  return ledgers;
+  };
+  noting_errors([&] {
+    for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
+      const std::optional<std::uint64_t> run = run_of(file, job);
+      if (!run || !is_wanted(*run)) continue;
+      noting_errors([&] {
+        Ledger ledger;
+        if (!read_log(file, ledger)) logs.damage = file.string() + " is damaged";
+        overlay(logs.by_run[*run], ledger);
+      });
+    }
+  });
+  return logs;
 }
 
 }  // namespace polder::inputs

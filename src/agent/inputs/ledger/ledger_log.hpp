@@ -39,7 +39,7 @@ class LedgerLog {
 
     std::filesystem::path path;
     Descriptor descriptor;
-    std::uint64_t size = 0;
+    std::uint64_t size = 0;  // of its ledgers
   };
 
   static File create(const std::filesystem::path& directory, JobId job, std::uint64_t run);
@@ -59,9 +59,13 @@ class LedgerLog {
   bool has_tidied_ = false;
 };
 
-// By run, all that the folder has of those runs of this job. Throws std::system_error.
-std::map<std::uint64_t, Ledger> read_ledger_logs(
-    const std::filesystem::path& directory, JobId job,
-    const std::function<bool(std::uint64_t run)>& is_wanted);
+struct LedgerLogs {
+  std::map<std::uint64_t, Ledger> by_run;
+  std::string damage;  // empty, or it names a log that has lost entries or cannot be read
+};
+
+// All that the folder has of those runs of this job.
+LedgerLogs read_ledger_logs(const std::filesystem::path& directory, JobId job,
+                            const std::function<bool(std::uint64_t run)>& is_wanted);
 
 }  // namespace polder::inputs

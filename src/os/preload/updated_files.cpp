@@ -1,0 +1,167 @@
+#undef _FORTIFY_SOURCE
+#include "os/preload/updated_files.hpp"
+
+#include <aio.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <string_view>
+
+#include "os/ipc/input_socket.hpp"
+#include "os/preload/next.hpp"
+
+namespace polder::preload {
+namespace {
+
+using input_socket::Act;
+
+// By file and not by descriptor, so that duplicates count too. 0 is a free place.
+std::array<std::atomic<std::uint64_t>, 256> unwritten;
+std::atomic<int> unwritten_count = 0;
+
+std::uint64_t key_of_open_file(int descriptor) {
+  struct stat status {};
+  const bool is_file = ::syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode);
+  return is_file ? key_of(status) : 0;
+}
+
+// Apart, since its buffer would not fit the stack of every caller of `write`.
+[[gnu::noinline]] void tell(Act act, int folder, const char* path) {
+  input_socket::Path unused;
+  input_socket::ask(act, folder, path, unused);
+}
+
+// It stays listed until the agent has answered, so that no other thread writes sooner.
+void tell_if_unwritten(Act act, int descriptor) {
+  if (unwritten_count.load(std::memory_order_relaxed) == 0) return;
+  const int error = errno;
+  std::uint64_t key = key_of_open_file(descriptor);
+  auto* const place =
+      key != 0 ? std::find(unwritten.begin(), unwritten.end(), key) : unwritten.end();
+  if (place != unwritten.end()) {
+    tell(act, descriptor, ".");
+    if (act == Act::kWrite && place->compare_exchange_strong(key, 0)) --unwritten_count;
+  }
+  errno = error;
+}
+
+int written(int descriptor) {
+  tell_if_unwritten(Act::kWrite, descriptor);
+  return descriptor;
+}
+
+// To something that writes with no call that this library would see.
+int lent(int descriptor) {
+  tell_if_unwritten(Act::kUpdate, descriptor);
+  return descriptor;
+}
+
+// These are called where dlsym() must not be: in allocators, signal handlers and the child of a
+// fork. Both are null until this library has been initialised.
+const auto next_write = POLDER_NEXT(write);
+const auto next_mmap = POLDER_NEXT(mmap);
+
+}  // namespace
+
+void watch_for_writes(int descriptor, int folder, const char* path, bool is_diverted) {
+  const std::uint64_t key = key_of_open_file(descriptor);
+  // Shared memory is opened by such paths, and must not be taken for an input's copy.
+  const std::string_view given = path;
+  if (key == 0 || given.starts_with("/proc/") || given.starts_with("/dev/fd/")) return;
+  if (is_diverted) return tell(Act::kUpdate, folder, path);
+  if (std::find(unwritten.begin(), unwritten.end(), key) != unwritten.end()) return;
+  for (std::atomic<std::uint64_t>& place : unwritten) {
+    if (std::uint64_t free = 0; !place.compare_exchange_strong(free, key)) continue;
+    ++unwritten_count;
+    return;
+  }
+  tell(Act::kUpdate, folder, path);
+}
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+#pragma GCC visibility push(default)
+extern "C" {
+
+ssize_t write(int file, const void* bytes, size_t count) {
+  if (next_write == nullptr) return ::syscall(SYS_write, written(file), bytes, count);
+  return next_write(written(file), bytes, count);
+}
+
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
+  return POLDER_NEXT(pwrite)(written(file), bytes, count, offset);
+}
+
+ssize_t writev(int file, const iovec* pieces, int count) {
+  return POLDER_NEXT(writev)(written(file), pieces, count);
+}
+
+ssize_t pwritev(int file, const iovec* pieces, int count, off_t offset) {
+  return POLDER_NEXT(pwritev)(written(file), pieces, count, offset);
+}
+
+ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
+  return POLDER_NEXT(pwritev2)(written(file), pieces, count, offset, flags);
+}
+
+int ftruncate(int file, off_t length) noexcept {
+  return POLDER_NEXT(ftruncate)(written(file), length);
+}
+
+int fallocate(int file, int mode, off_t offset, off_t length) {
+  return POLDER_NEXT(fallocate)(written(file), mode, offset, length);
+}
+
+int posix_fallocate(int file, off_t offset, off_t length) {
+  return POLDER_NEXT(posix_fallocate)(written(file), offset, length);
+}
+
+ssize_t sendfile(int file, int from, off_t* offset, size_t count) noexcept {
+  return POLDER_NEXT(sendfile)(written(file), from, offset, count);
+}
+
+ssize_t copy_file_range(int from, off_t* from_offset, int file, off_t* offset, size_t count,
+                        unsigned flags) {
+  return POLDER_NEXT(copy_file_range)(from, from_offset, written(file), offset, count, flags);
+}
+
+ssize_t splice(int from, off_t* from_offset, int file, off_t* offset, size_t count,
+               unsigned flags) {
+  return POLDER_NEXT(splice)(from, from_offset, written(file), offset, count, flags);
+}
+
+int aio_write(aiocb* request) noexcept {
+  written(request->aio_fildes);
+  return POLDER_NEXT(aio_write)(request);
+}
+
+FILE* fdopen(int file, const char* mode) noexcept { return POLDER_NEXT(fdopen)(lent(file), mode); }
+
+void* mmap(void* address, size_t length, int protection, int flags, int file,
+           off_t offset) noexcept {
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) lent(file);
+  if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
+  return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)
+      ::syscall(SYS_mmap, address, length, protection, flags, file, offset));
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+}  // namespace polder::preload
+
+// On a 64-bit system, the names for large files mean the same.
+asm(R"(
+  .irp name, pwrite, pwritev, ftruncate, fallocate, posix_fallocate, sendfile, aio_write, mmap
+    .globl \name\()64
+    .set \name\()64, \name
+  .endr
+  .globl pwritev64v2
+  .set pwritev64v2, pwritev2
+)");

@@ -1,0 +1,11 @@
+// A file that is opened to read and write is an input until something is written to it. So this
+// library stands in for the calls that write through a descriptor, and tells the agent before the
+// first. See agent/inputs/checker_of_updates.cpp.
+#pragma once
+
+namespace polder::preload {
+
+// `is_diverted` if the descriptor leads to a stand-in, whose bytes may reach the file later.
+void watch_for_writes(int descriptor, int folder, const char* path, bool is_diverted);
+
+}  // namespace polder::preload

@@ -1,0 +1,231 @@
+"""A file is an input until the job writes to it, however it was opened or named."""
+
+import shutil
+
+import pytest
+
+from faults.injuries import wait_until_whole
+from faults.versioned import EPOCHS, LARGE, RANKS, Model
+
+
+@pytest.fixture
+def model(start_job, tmp_path):
+    return Model(start_job, tmp_path)
+
+
+STREAMS = """
+libc = ctypes.CDLL(None)
+libc.fopen.restype = libc.fdopen.restype = ctypes.POINTER(ctypes.c_char)
+"""
+
+# The first is how Fortran opens a file by default.
+READINGS = {
+    "descriptor": "with open(os.open(NAME, os.O_RDWR | os.O_CREAT)) as _f: RATE = int(_f.read(1))",
+    "mapping": "RATE = int(np.memmap(NAME)[0]) - 48",
+    "stream": STREAMS + "RATE = libc.fgetc(libc.fopen(NAME.encode(), b'r+')) - 48",
+}
+
+
+def start_reading(model, way, size=1):
+    model.write("rain", "1" * size)
+    model.start(f"NAME = 'rain'\n{READINGS[way]}\nrate = lambda: RATE", "rain")
+
+
+def wait_for_a_save(model):
+    saved = wait_until_whole(model.job, saved=1)["saved"]
+    model.job.wait_for(lambda status: status["saved"] > saved)
+
+
+@pytest.mark.parametrize("way", READINGS)
+def test_a_finished_job_runs_again_after_an_edit(model, way):
+    start_reading(model, way)
+    model.expect_first_version()
+    model.run()
+    assert "already finished" in model.finish().stderr
+    model.write("rain", "2")
+    model.run()
+    assert model.finish().stdout == f"{2 * EPOCHS * RANKS}\n"
+
+
+@pytest.mark.parametrize("way, size", [("descriptor", LARGE), ("mapping", 1), ("stream", LARGE)])
+def test_a_resume_is_refused_until_the_file_is_put_back(model, way, size):
+    start_reading(model, way, size)
+    model.stop()
+    model.write("rain", "2" * size)
+    model.run()
+    model.finish()
+    model.expect_refusal("rain")
+    model.write("rain", "1" * size)
+    model.run()
+    model.expect_first_version()
+
+
+def test_a_small_file_that_was_closed_is_read_from_its_copy(model):
+    start_reading(model, "descriptor")
+    wait_for_a_save(model)
+    model.write("rain", "2")
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    model.stop()
+    model.run()
+    assert "goes on with its copy" in model.expect_first_version().stderr
+
+
+def test_a_mapped_file_that_is_replaced_is_refused_after_a_crash(model):
+    start_reading(model, "mapping")
+    model.write("draft", "2")
+    (model.folder / "draft").rename(model.folder / "rain")
+    model.lose_a_machine()
+    model.finish()
+    model.expect_refusal("rain")
+
+
+def test_a_write_to_a_file_that_has_changed_is_refused(model):
+    model.write("rain", "1")
+    write = f"step.number < {EPOCHS - 1} or os.write(_file, b'1')"
+    model.start(f"_file = os.open('rain', os.O_RDWR)\nrate = lambda: {write}", "rain")
+    model.stop()
+    model.write("rain", "2")
+    model.run()
+    model.finish()
+    model.expect_refusal("rain")
+    assert (model.folder / "rain").read_text() == "2"
+
+
+WRITERS = (
+    STREAMS
+    + """
+import mmap, subprocess
+def to_stream(stream):
+    libc.fputc(49, stream), libc.fclose(stream)
+_writers = [
+    lambda file, name: os.write(file, b"1"),
+    lambda file, name: os.write(os.dup(file), b"1"),
+    lambda file, name: os.pwrite(file, b"1", 0),
+    lambda file, name: os.writev(file, [b"1"]),
+    lambda file, name: os.pwritev(file, [b"1"], 0),
+    lambda file, name: os.sendfile(file, os.open("one", 0), 0, 1),
+    lambda file, name: os.copy_file_range(os.open("one", 0), file, 1),
+    lambda file, name: mmap.mmap(file, 1).write(b"1"),
+    lambda file, name: to_stream(libc.fdopen(file, b"r+")),
+    lambda file, name: to_stream(libc.fopen(name.encode(), b"r+")),
+    lambda file, name: subprocess.run(["printf", "1"], stdout=file),
+]
+"""
+)
+
+
+@pytest.mark.parametrize("place", ["arguments", "small folder", "large folder"])
+def test_the_job_may_write_in_any_way_to_what_it_has_read(model, place):
+    names = [f"data/{number}" for number in range(WRITERS.count("lambda"))]
+    for name in names:
+        model.write(name, "0")
+    model.write("one", "1")
+    model.write("data/ballast", "0" * (LARGE if place == "large folder" else 1))
+    body = f"""
+{"" if place == "arguments" else "job.input('data')"}
+_files = [os.open(name, os.O_RDWR) for name in {names}]
+def rate():
+    if step.number == 1 and job.rank == 0:
+        for write, file, name in zip(_writers, _files, {names}):
+            write(file, name)
+    return step.number < 2 or min(int(open(name).read()) for name in {names})
+"""
+    model.start(WRITERS + body, *(names if place == "arguments" else ()))
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    model.stop()
+    model.run()
+    model.expect_first_version()
+
+
+def test_an_optional_file_that_was_missed_makes_another_job(model):
+    body = """
+        try:
+            RATE = int(open("rain", "r+").read())
+        except FileNotFoundError:
+            RATE = 1
+        rate = lambda: RATE
+    """
+    model.start(body, "rain")
+    model.expect_first_version()
+    model.write("rain", "2")
+    model.run()
+    assert model.finish().stdout == f"{2 * EPOCHS * RANKS}\n"
+
+
+@pytest.mark.parametrize("name, flag", [("a.toml", "inputs"), ("a.py", "program")])
+def test_a_resume_with_an_edited_file_of_an_option_must_be_accepted(model, name, flag):
+    model.write(name, "1")
+    model.start(f"rate = lambda: int(open('{name}').read())", f"--config={name}")
+    model.stop()
+    saved = model.job.status()["saved"]
+    model.write(name, "2")
+    model.run()
+    refused = model.finish()
+    assert refused.status == 2 and name in refused.stderr
+    model.run(f"--accept-changed-{flag}")
+    assert model.finish().stdout == f"{(2 * EPOCHS - saved) * RANKS}\n"
+
+
+@pytest.mark.parametrize("argument", ["report.yaml", "--out=report.yaml"])
+def test_output_may_be_named_like_settings(model, argument):
+    model.write("report.yaml", "yesterday's")
+    model.start("rate = lambda: 0 < open('report.yaml', 'w').write(str(step.number))", argument)
+    model.stop()
+    if "=" in argument:
+        shutil.rmtree(model.folder / "job/m0")
+    model.run()
+    model.expect_first_version()
+    model.run()
+    assert "already finished" in model.finish().stderr
+
+
+def test_a_small_input_folder_may_be_deleted(model):
+    model.write("settings/river/rate", "1")
+    body = """
+        job.input("settings")
+        RATE = os.path.isdir("settings/river") * int(open("settings/river/rate").read())
+        rate = lambda: RATE
+    """
+    model.start(body, "settings")
+    wait_for_a_save(model)
+    shutil.rmtree(model.folder / "settings")
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    model.stop()
+    model.run()
+    model.expect_first_version()
+
+
+def test_a_deleted_input_folder_is_not_listed_as_empty(model):
+    model.write("gauges/a", "")
+    model.start("import glob\njob.input('gauges')\nrate = lambda: len(glob.glob('gauges/*'))")
+    (model.folder / "gauges").rename(model.folder / "gone")
+    model.finish()
+    model.expect_refusal("the list of files in gauges")
+
+
+def start_with_plug_ins(model):
+    for folder, rate in ("ocean", RANKS), ("river", 0), ("lake", 7):
+        (model.folder / folder).mkdir()
+        model.compile(f"{folder}/libmodel.so", rate)
+    model.environment = {"INLAND": "river"}
+    folder = "(os.environ['INLAND'] if job.rank else 'ocean')"
+    model.start(f"rate = ctypes.CDLL({folder} + '/libmodel.so').rate")
+
+
+def test_ranks_may_load_different_plug_ins_of_one_name(model):
+    start_with_plug_ins(model)
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    model.stop()
+    model.run("--accept-changed-program")
+    model.expect_first_version()
+    model.run()
+    assert "already finished" in model.finish().stderr
+
+
+def test_a_resume_takes_no_other_plug_in_of_that_name(model):
+    start_with_plug_ins(model)
+    model.stop()
+    model.environment = {"INLAND": "lake"}
+    model.run()
+    model.finish()
+    model.expect_refusal("libmodel.so")

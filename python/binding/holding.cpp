@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "container_tokens.hpp"
+
 namespace polder::python {
 namespace {
 
@@ -28,6 +30,7 @@ Token* as_token(py::handle held) {
 }  // namespace
 
 py::object token_for(py::handle object) {
+  if (Py_TYPE(object.ptr())->tp_weaklistoffset == 0) return token_for_container(object);
   for (PyObject* each = *PyObject_GET_WEAKREFS_LISTPTR(object.ptr()); each != nullptr;
        each = reinterpret_cast<PyObject*>(reinterpret_cast<PyWeakReference*>(each)->wr_next)) {
     if (as_token(each) != nullptr) return py::reinterpret_borrow<py::object>(each);
@@ -38,6 +41,8 @@ py::object token_for(py::handle object) {
 }
 
 PyObject* resolved(py::handle held) {
+  if (const ContainerToken* token = as_container_token(held))
+    return token->has_ended || Py_REFCNT(token->container) == 0 ? held.ptr() : token->container;
   const Token* token = as_token(held);
   if (token == nullptr) return held.ptr();
   PyObject* const object = token->reference.wr_object;
@@ -45,6 +50,7 @@ PyObject* resolved(py::handle held) {
 }
 
 const void* address_of(py::handle held) {
+  if (const ContainerToken* token = as_container_token(held)) return token->container;
   const Token* token = as_token(held);
   return token != nullptr ? token->address : held.ptr();
 }

@@ -485,8 +485,10 @@ std::vector<py::handle> Survey::doubtful() const {
 std::vector<std::pair<py::handle, py::handle>> Survey::shared_names() const {
   std::unordered_map<const void*, py::handle> dicts;
   for (const Entry& entry : entries) {
-    if (entry.kind != Kind::kNames && PyDict_Check(entry.object.ptr()))
-      dicts[entry.object.ptr()] = entry.object;
+    if (entry.kind != Kind::kNames &&
+        PyType_FastSubclass(reinterpret_cast<PyTypeObject*>(entry.type.ptr()),
+                            Py_TPFLAGS_DICT_SUBCLASS))
+      dicts[address_of(entry.object)] = resolved(entry.object);
   }
   std::vector<std::pair<py::handle, py::handle>> shared;
   for (const Entry& entry : entries) {

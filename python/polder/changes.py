@@ -34,7 +34,7 @@ def differences(paths: Paths, now: _core.Survey) -> Iterator[tuple[Path, _core.E
 def change_between(old: _core.Entry, new: _core.Entry) -> Change:
     was, now = pairs_in(old.attributes()), pairs_in(new.attributes())
     items = None if old.has_items_of(new) else new.items()
-    if items is not None and type(new.object) is dict:
+    if items is not None and new.type is dict:
         if all(map(is_mere_value, old.items()[::2] + items[::2])):
             earlier, later = pairs_in(old.items()), pairs_in(items)
             if all(key == key for key in earlier) and not _is_reordered(earlier, later):

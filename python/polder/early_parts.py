@@ -31,7 +31,8 @@ class EarlyParts:
 
     def whole(self, value: Any, filling: Filling) -> Any:
         """Loads as `value`, once all that it leads to is filled. Only a cycle comes later."""
-        if not any(map(self._may_have_parts, self._parts_of(value))) and not self._now.find(value):
+        lasting = [value] if self._now.find(value) else self._parts_of(value)
+        if not any(map(self._may_have_parts, lasting)):
             return value
         fillings = Call(list, (), None, self._fillings(value, filling))
         return Call(operator.getitem, ((fillings, value), 1))

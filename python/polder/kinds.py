@@ -126,6 +126,8 @@ def has_attributes(cls: Any) -> bool:
 
 def is_held_weakly(cls: type) -> bool:
     """Whether a save can do without an object that has ended since a survey saw it."""
+    if cls in (list, dict, set):
+        return True
     kind = kind_of(cls)
     if not cls.__weakrefoffset__ or str(cls.__module__).startswith("polder"):
         return False

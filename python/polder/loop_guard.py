@@ -106,6 +106,14 @@ class LoopGuard:
     def refuse(self, what: str) -> NoReturn:
         self.worker.fail(f"the program has hidden state: {self._name} changes {what}. {_REMEDY}")
 
+    def refuse_lost_function(self, name: str) -> None:
+        if not _core.is_old_save_accepted():
+            self.worker.fail(
+                f"the save has the variables of `{name}`, which no longer runs around "
+                f"{self._name}. Give that function its name back. If no result depends on its "
+                "variables, resume with --accept-incomplete-save"
+            )
+
     def refuse_unsaved_stores(self) -> None:
         statements = list(_statements_from(sys._getframe(1)))
         names = {name for frame, each in statements for name in old_saves.stored_by(each, frame)}

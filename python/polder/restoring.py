@@ -81,6 +81,9 @@ class _Reader(pickle.Unpickler):
             try:
                 thing = where[0] if is_given else running.get(where) or self._paths.follow(where)
             except KeyError:  # the program has been edited
+                is_idle = len(where) == 1 and not (change.assigned or change.deleted)
+                if not is_idle and where[0][0] == "frame" and where[0][1] not in self._paths.frames:
+                    self._guard.refuse_lost_function(where[0][1][0])
                 continue
             except IndexError:
                 if not isinstance(change, str):

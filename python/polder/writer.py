@@ -179,6 +179,8 @@ class Writer(pickle.Pickler):
     def _can_be_made(self, thing: Any, cls: Any, entry: Optional[_core.Entry]) -> bool:
         if issubclass(cls, _CODE):
             return _is_array_type(thing) and self._is_kept(thing._type_)
+        if entry and cls in _CONTAINERS:
+            return not self._has_lost_key(entry)
         needs_class = (
             kinds.home_of(cls)
             or kinds.is_made_from_survey(cls)

@@ -64,6 +64,9 @@ class Filter:
     def __setstate__(self, state):
         self.__init__(state["weights"])
 
+class Filters(Filter, list):
+    pass
+
 class ReducedFilter(Filter):
     def __reduce__(self):
         return ReducedFilter, (self.weights,)
@@ -156,6 +159,11 @@ CASES = {
         "x.append(Lake(len(x))); y.add(x[-1]); z.append(weakref.proxy(x[0])); x[0].level += 1",
         "z[0].level, len(y), x.pop(1).number, len(y)",
     ),
+    "dropped lists": (
+        "x = [Lake(n) for n in range(99)]; y = weakref.WeakSet(x); z = []",
+        "x = x[1:]; z.append(len(y))",
+        "z, len(y)",
+    ),
     "chain map": ("x = {}; y = collections.ChainMap(x)", "x[n] = n", "y"),
     "element": (
         "from xml.etree import ElementTree as t; x = t.Element('a'); y = t.SubElement(x, 'b')",
@@ -169,7 +177,7 @@ CASES = {
     ),
     "own pickle of a named list": (
         "w = x = y = None",
-        "w = w or [1, [2]]; x = x or ReducedFilter(w); y = y or Filter(w)",
+        "w = w or [1, [2]]; x = x or ReducedFilter(w); y = y or Filters(w)",
         "x.apply(), y.apply(), w is x.weights is y.weights",
     ),
     "own pickle of older parts": (
@@ -369,9 +377,11 @@ def test_what_a_stencils_callback_changes_in_a_loop_is_restored(stop_and_resume)
     [
         ("herd.pop()", "pass", "[2, 1, 0, 0]"),
         ("pass", "herd = None", "[3, 3, 3, 0]"),
+        ("herd = herd[1:]", "pass", "[2, 1, 0, 0]"),
+        ("herd = {0: {*herd}} if step.number == 0 else None", "pass", "[3, 0, 0, 0]"),
         pytest.param(
-            *("herd = herd[1:]", "pass", "[2, 1, 0, 0]"),
-            marks=pytest.mark.xfail(strict=True, reason="a survey holds the list that was dropped"),
+            *("herd = tuple(herd[1:])", "pass", "[2, 1, 0, 0]"),
+            marks=pytest.mark.xfail(strict=True, reason="a survey holds a tuple that was dropped"),
         ),
     ],
 )
@@ -388,6 +398,8 @@ def test_an_object_ends_when_the_program_drops_it(run_script, inside, after, pri
             for step in job.supersteps(3):
                 {inside}
                 counts.append(len(alive))
+                for inner in job.once():
+                    pass
             {after}
             return [*counts, len(alive)]
 
@@ -395,6 +407,35 @@ def test_an_object_ends_when_the_program_drops_it(run_script, inside, after, pri
     """
     result = run_script(body, "1")
     assert (result.status, result.stdout) == (0, printed + "\n"), result.stderr
+
+
+def test_a_dropped_nest_of_lists_takes_no_deep_stack(run_script):
+    body = """
+        for step in job.once():
+            _nest = None
+            for _ in range(300_000):
+                _nest = [{0: _nest}]
+            _nest = None
+    """
+    assert run_script(body, "1").status == 0
+
+
+def test_a_renamed_function_does_not_lose_its_variables_in_silence(stop_and_resume):
+    body = """
+        import os
+
+        def count():
+            total = 0
+            for step in job.supersteps(3):
+                total += 1
+            return total
+
+        if os.path.exists(GO):
+            count.__code__ = count.__code__.replace(co_name="renamed")
+        total = count()
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(total)")
+    assert result.status == 1 and "variables of `count`" in result.stderr, result
 
 
 def test_a_file_that_a_superstep_drops_is_written_at_once(run_script, tmp_path):

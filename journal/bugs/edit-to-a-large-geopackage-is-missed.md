@@ -7,7 +7,7 @@
 **Cause.** The log of a database that is read in parts had no record.
 
 **Fix.** It gets one when the database is declared. A finished job compares it, and a running one does before it reads a new part. The log is now also watched for a
-database in a large folder, and for one that is opened read-only.
+database in a large folder, and for an argument or declared one that is opened read-only.
 
 **Cost.** The log is read once more.
 

@@ -226,22 +226,3 @@ def test_an_older_save_goes_on_with_an_input_that_was_accepted_since(model):
         shutil.copytree(saves, disk / "saves", dirs_exist_ok=True)
     model.run("--accept-older-save")
     expect_lines(model.finish(), saved, 2, 2 * EPOCHS - saved)
-
-
-def test_a_value_that_failed_the_job_is_observed_afresh_if_changes_are_accepted(model):
-    body = """
-        for epoch in job.once():
-            for step in epoch.pod.supersteps(12):
-                time.sleep(0.2 if os.path.exists("slow") else 0)
-                if step.number == 0:
-                    step.set(own, job.observe(lambda: int(open("feed").read())))
-                assert step.number < 11 or step.get(own) == 0
-        rate = lambda: 1
-    """
-    model.write("feed", "-999")
-    model.shape = f"1x{RANKS}"
-    model.launch(body, options="--save-every pod=1")
-    assert model.job.finish().status == 1
-    model.write("feed", "0")
-    model.run("--accept-changed-inputs")
-    model.expect_first_version()

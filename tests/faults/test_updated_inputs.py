@@ -79,6 +79,45 @@ def test_a_mapped_file_that_is_replaced_is_refused_after_a_crash(model):
     model.expect_refusal("rain")
 
 
+def edit_while_the_job_reads(model, reading):
+    model.write("rain", "1")
+    model.start(f"{STREAMS}\n{reading}", "rain")
+    with open(model.folder / "rain", "r+") as file:
+        file.write("2")
+    model.finish()
+
+
+def test_an_edit_of_a_mapped_file_is_noticed(model):
+    edit_while_the_job_reads(
+        model, "_cells = np.memmap('rain')\nrate = lambda: int(_cells[0]) - 48"
+    )
+    model.expect_refusal("rain")
+
+
+@pytest.mark.xfail(strict=True, reason="it passes for a write of the stream")
+def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model):
+    reading = "_file = libc.fileno(libc.fopen(b'rain', b'r+'))"
+    edit_while_the_job_reads(model, f"{reading}\nrate = lambda: int(os.pread(_file, 1, 0))")
+    model.expect_refusal("rain")
+
+
+@pytest.mark.xfail(strict=False, reason="only a check that comes in between sees it")
+def test_an_edit_that_is_undone_at_once_is_noticed(model):
+    model.write("rain", "1" * LARGE)
+    body = """
+        _file = os.open("rain", os.O_RDONLY)
+        _outsider = os.open(f"/proc/self/fd/{_file}", os.O_WRONLY)  # which the agent does not hear
+        def rate():
+            if step.number != 5 or job.rank != 0:
+                return 1
+            os.pwrite(_outsider, b"2", 0)
+            return int(os.pread(_file, 1, 0)) * os.pwrite(_outsider, b"1", 0)
+    """
+    model.start(body, "rain")
+    model.finish()
+    model.expect_refusal("rain")
+
+
 def test_a_write_to_a_file_that_has_changed_is_refused(model):
     model.write("rain", "1")
     write = f"step.number < {EPOCHS - 1} or os.write(_file, b'1')"

@@ -99,6 +99,21 @@ def test_an_accept_flag_gives_up_a_halts_saves_only_for_a_change(start, rate):
     assert ("may differ" in job.stderr) == (rate != 1)
 
 
+def test_an_accept_flag_observes_afresh_what_has_failed_the_job_since_a_halt(start, tmp_path):
+    count = "            step.set(count, step.get(count) + rate)\n"
+    observe = """
+            if epoch.number == 2 and step.number == 1:
+                step.set(count, step.get(count) + job.observe(lambda: int(open("feed").read())))
+            assert step.number < steps - 1 or step.get(count) > 0\n"""
+    script(tmp_path, LONG_SUPERSTEP.replace(count, count + observe))
+    Path("feed").write_text("-999")
+    halt(start(IMPATIENT))
+    Path("gate").touch()
+    Path("feed").write_text("0")
+    assert start().finish().status == 1
+    assert total(start("--accept-changed-inputs")) == 45
+
+
 def test_an_acceptance_outlasts_a_start_that_came_to_no_run(start):
     cut_power(start())
     Path("rate").write_text("2")

@@ -9,6 +9,7 @@
 #include "agent/inputs/arguments.hpp"
 #include "agent/inputs/changed.hpp"
 #include "agent/inputs/code/processes.hpp"
+#include "agent/inputs/files/edit_watch.hpp"
 #include "agent/inputs/files/held_files.hpp"
 #include "os/ipc/input_listener.hpp"
 
@@ -118,7 +119,7 @@ class Checker {
   std::string name_of_updated(const Question& question) const;
   Answer update(const std::string& name, const Question& question);
   Answer update_copy(const std::string& name, const Question& question);
-  Answer lend(const std::string& name);
+  Answer lend(const std::string& name, bool to_a_mapping);
   Answer lend_to_child(pid_t process);
   std::vector<std::string> closed_files();
   void watch_log(const std::string& name);  // if it is a database
@@ -149,6 +150,7 @@ class Checker {
   std::map<std::string, Survey> surveys_;  // that are under way
   std::size_t noted_versions_ = 0;
   HeldFiles held_;
+  mutable EditWatch mapped_;
   std::map<std::string, std::string> updated_;  // names, by real path
   std::map<pid_t, std::string> updated_copies_;
   std::map<std::string, std::set<pid_t>> readers_;  // of the file itself, where a copy may exist

@@ -1,7 +1,8 @@
 // The checker's part for files that are opened to read and write, as Fortran, SQLite and
 // numpy.memmap do merely to read them. Such a file is an input until the job writes to it, and a
 // worker says so before it does. It cannot once the file is *lent* to a stream, a mapping or a
-// child. A change in place is then taken for the job's own, until the run has ended in order.
+// child. A change in place is then taken for the job's own, until the run has ended in order. Of a
+// file that is only mapped, that holds for stores alone.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -25,6 +26,7 @@ const std::string kCreationOf = "an opening, to read and write or create, of ";
 // Then a line break and the run. Its parts are the hosts and their files, and it counts as declared
 // once that run has left the file unchanged.
 const std::string kLoanOf = "a loan of ";
+const std::string kToAMapping = ", to a mapping";  // after the run
 
 bool is_database(const std::string& file) {
   const std::optional<FileStamp> stamp = stamp_of(file);
@@ -67,7 +69,8 @@ bool Checker::is_lent(const std::string& name) const {
     const Parts& files = at->second.parts;
     const bool is_replaced = files.find(this_host()) &&
                              !files.find(number_on_this_host(stamp_of(name).value_or(FileStamp{})));
-    if (!at->second.declared && !is_replaced) return true;
+    const bool is_edited = at->first.ends_with(kToAMapping) && mapped_.has_seen_edit(name);
+    if (!at->second.declared && !is_replaced && !is_edited) return true;
   }
   return false;
 }
@@ -122,7 +125,7 @@ Answer Checker::update(const std::string& name, const Question& question) {
   }
   if (is_surely_input || (!folder && !find(name))) return {};
   note_flag(kUpdateOf + name);
-  return question.request.lends() ? lend(name) : Answer();
+  return question.request.lends() ? lend(name, question.request.maps()) : Answer();
 }
 
 // Of a file that has changed. A copy can be opened so, but not written to.
@@ -149,11 +152,13 @@ std::string Checker::name_of_updated(const Question& question) const {
   return path.ends_with("/.") && known != updated_.end() ? known->second : names_.of(path);
 }
 
-Answer Checker::lend(const std::string& name) {
+Answer Checker::lend(const std::string& name, bool to_a_mapping) {
   const std::optional<FileStamp> stamp = stamp_of(name);
   if (!stamp || is_written(name) || !is_updated(name)) return {};
   if (find(name) && find(name)->kind != Kind::kData) return write(name);
-  const std::string loan = fmt::format("{}{}\n{:x}", kLoanOf, name, run_);
+  if (to_a_mapping) mapped_.add(name);
+  const std::string loan =
+      fmt::format("{}{}\n{:016x}{}", kLoanOf, name, run_, to_a_mapping ? kToAMapping : "");
   if (!find(loan) || !find(loan)->parts.find(number_on_this_host(*stamp))) {
     Record record{.kind = Kind::kListing, .written = true};
     record.parts.add(this_host(), 0);
@@ -167,24 +172,25 @@ Answer Checker::lend_to_child(pid_t process) {
   Answer answer;
   if (updated_.empty()) return answer;
   for (const std::string& file : files_open_in(process)) {
-    if (updated_.contains(file)) answer.needs_store |= lend(updated_.at(file)).needs_store;
+    if (updated_.contains(file)) answer.needs_store |= lend(updated_.at(file), false).needs_store;
   }
   return answer;
 }
 
 void Checker::end_loans() {
-  const std::string ending = fmt::format("\n{:x}", run_);
+  const std::string run = fmt::format("\n{:016x}", run_);
   for (auto at = ledger_.lower_bound(kLoanOf);
        at != ledger_.end() && at->first.starts_with(kLoanOf); ++at) {
     const std::string& loan = at->first;
-    if (!loan.ends_with(ending)) continue;
-    const std::string name = loan.substr(0, loan.size() - ending.size()).substr(kLoanOf.size());
+    const std::size_t end_of_name = loan.rfind(run);
+    if (end_of_name == std::string::npos) continue;
+    const std::string name = loan.substr(0, end_of_name).substr(kLoanOf.size());
     if (!find(name) || is_written(name)) continue;
     const std::optional<FileStamp> stamp = stamp_of(name);
     if (!stamp || !at->second.parts.find(number_on_this_host(*stamp))) continue;
     if (contents_.digest_of(name) == find(name)->digest) {
       note(loan, {.declared = true});
-    } else {
+    } else if (is_lent(name)) {
       write(name);
     }
   }

@@ -67,7 +67,9 @@ enum class Place : std::uint8_t {
 
 using Path = std::array<char, PATH_MAX>;
 
+// Flags of a request, which mean nothing else for a file.
 inline constexpr int kPlugIn = O_RDONLY | O_NOCTTY;
+inline constexpr int kMapping = O_RDONLY | O_ASYNC;
 
 // The parts follow it, in the same datagram. Raise kChannelVersion with any change, or a worker of
 // another release would hang where it should be refused.
@@ -90,6 +92,7 @@ struct Request {
   // Of kUpdate: the process will not say when it writes. Streams never have this flag here, and
   // shells hand descriptors on to them.
   bool lends() const { return (flags & O_CLOEXEC) == 0; }
+  bool maps() const { return flags == kMapping; }
   // Of kLoad: no other code needs it by name, so the program has loaded it itself.
   bool is_plug_in() const { return flags == kPlugIn; }
 

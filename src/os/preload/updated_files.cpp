@@ -32,20 +32,20 @@ std::uint64_t key_of_open_file(int descriptor) {
 }
 
 // Apart, since its buffer would not fit the stack of every caller of `write`.
-[[gnu::noinline]] void tell(Act act, int folder, const char* path) {
+[[gnu::noinline]] void tell(Act act, int folder, const char* path, int flags = O_RDONLY) {
   input_socket::Path unused;
-  input_socket::ask(act, folder, path, unused);
+  input_socket::ask(act, folder, path, {flags}, unused);
 }
 
 // It stays listed until the agent has answered, so that no other thread writes sooner.
-void tell_if_unwritten(Act act, int descriptor) {
+void tell_if_unwritten(Act act, int descriptor, int flags = O_RDONLY) {
   if (unwritten_count.load(std::memory_order_relaxed) == 0) return;
   const int error = errno;
   std::uint64_t key = key_of_open_file(descriptor);
   auto* const place =
       key != 0 ? std::find(unwritten.begin(), unwritten.end(), key) : unwritten.end();
   if (place != unwritten.end()) {
-    tell(act, descriptor, ".");
+    tell(act, descriptor, ".", flags);
     if (act == Act::kWrite && place->compare_exchange_strong(key, 0)) --unwritten_count;
   }
   errno = error;
@@ -57,8 +57,8 @@ int written(int descriptor) {
 }
 
 // To something that writes with no call that this library would see.
-int lent(int descriptor) {
-  tell_if_unwritten(Act::kUpdate, descriptor);
+int lent(int descriptor, int flags = O_RDONLY) {
+  tell_if_unwritten(Act::kUpdate, descriptor, flags);
   return descriptor;
 }
 
@@ -144,7 +144,7 @@ FILE* fdopen(int file, const char* mode) noexcept { return POLDER_NEXT(fdopen)(l
 
 void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) lent(file);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) lent(file, input_socket::kMapping);
   if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
   return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)
       ::syscall(SYS_mmap, address, length, protection, flags, file, offset));

@@ -398,6 +398,24 @@ TEST_F(InputChecker, LetsHostsDifferInAnArgumentButNotInASize) {
   EXPECT_THAT(restart, refuses("own has changed"));
 }
 
+TEST_F(InputChecker, LetsHostsDifferOnlyInAFileThatTheProgramWouldCreate) {
+  for (const int creates : {0, O_CREAT}) {
+    Machine here{.command = {"sh", terrain}};
+    Question question{{.act = Act::kUpdate, .flags = O_RDWR | O_CLOEXEC | creates}};
+    terrain.native().copy(question.request.path.data(), PATH_MAX - 1);
+    here.checker.answer(question);
+    Record elsewhere = here.checker.ledger().at(terrain);
+    ++elsewhere.digest;
+    ++elsewhere.first.host;
+    try {
+      here.checker.learn({{terrain, elsewhere}});
+      ADD_FAILURE();
+    } catch (const Changed& change) {
+      EXPECT_EQ(here.checker.is_own_doing(change), creates != 0);
+    }
+  }
+}
+
 TEST(InputLedger, TakesAnAcceptedStateInEitherOrder) {
   const auto state = [](std::uint64_t finding, std::uint64_t accepted_in) {
     Ledger ledger{{"x", {.kind = Record::Kind::kState, .accepted_in = accepted_in}}};

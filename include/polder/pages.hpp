@@ -26,6 +26,9 @@ std::optional<std::vector<std::byte>> last_observed(Worker& worker);
 // Equal in runs that go the same way. Each run that observes afresh from its save on has a new one.
 std::uint64_t timeline(Worker& worker);
 
+// Whether that run of this job is neither this one, nor one that it goes on from.
+bool is_of_other_history(Worker& worker, std::uint64_t run);
+
 // The traces (model/traces.hpp) that any worker has left in the job's earlier runs.
 std::map<std::string, std::string> earlier_traces(Worker& worker);
 

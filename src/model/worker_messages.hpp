@@ -207,11 +207,13 @@ namespace to_worker {
 // What tells whether a program may rightly go on from a save in another way than it did at first.
 struct Circumstances {
   std::uint64_t run = 0;
-  std::uint64_t facts = 0;         // a digest of the program, its arguments and its settings
-  bool may_have_accepted = false;  // changed code or inputs, since a save of an earlier run
-  bool may_differ = false;         // from what the last run has shown, as in the Plan
-  std::uint64_t timeline = 0;      // see core::timeline
-  POLDER_FIELDS(run, facts, may_have_accepted, may_differ, timeline)
+  std::uint64_t facts = 0;               // a digest of the program, its arguments and its settings
+  bool may_have_accepted = false;        // changed code or inputs, since a save of an earlier run
+  bool may_differ = false;               // from what the last run has shown, as in the Plan
+  std::uint64_t timeline = 0;            // see core::timeline
+  std::vector<std::uint64_t> ancestors;  // the runs that this one goes on from, oldest first
+  bool resumes_a_halt = false;           // so its pods may have begun at different places
+  POLDER_FIELDS(run, facts, may_have_accepted, may_differ, timeline, ancestors, resumes_a_halt)
 };
 
 // Always the first message.

@@ -17,12 +17,19 @@ inline to_worker::Circumstances circumstances_of(const Plan& plan, const Setting
   const auto accepted = plan.entries.find("inputs.accepted");
   const bool has_accepted = accepted != plan.entries.end() && !accepted->second.value.empty();
   const auto timeline = plan.entries.find(kTimelineEntry);
+  std::set<std::uint64_t> ancestors;
+  for (const ChainLink::Source& source : plan.link.sources) ancestors.insert(source.run);
+  for (const auto& [run, followed] : plan.link.followed) {
+    if (followed.is_ancestor) ancestors.insert(run);
+  }
   return {.run = plan.run,
           .facts = digest_of_facts(plan.fingerprint),
           .may_have_accepted = settings.accept_changed_program || settings.accept_changed_inputs ||
                                has_accepted || plan.may_differ || view > ViewNumber{},
           .may_differ = plan.may_differ,
-          .timeline = timeline != plan.entries.end() ? timeline->second.version : plan.run};
+          .timeline = timeline != plan.entries.end() ? timeline->second.version : plan.run,
+          .ancestors = {ancestors.begin(), ancestors.end()},
+          .resumes_a_halt = plan.resumes_a_halt};
 }
 
 }  // namespace polder

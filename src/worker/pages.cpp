@@ -31,6 +31,13 @@ std::uint64_t timeline(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).agent_.circumstances().timeline;
 }
 
+// The chain forgets its oldest runs.
+bool is_of_other_history(Worker& worker, std::uint64_t run) {
+  const auto& own = dynamic_cast<worker::Worker&>(worker).agent_.circumstances();
+  return run != own.run && !own.ancestors.empty() && run > own.ancestors.front() &&
+         !std::ranges::binary_search(own.ancestors, run);
+}
+
 Traces earlier_traces(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).agent_.earlier_traces();
 }

@@ -137,6 +137,7 @@ class Worker : public core::Worker {
   friend std::optional<std::vector<std::byte>> core::last_observed(core::Worker& worker);
   friend Traces core::earlier_traces(core::Worker& worker);
   friend std::uint64_t core::timeline(core::Worker& worker);
+  friend bool core::is_of_other_history(core::Worker& worker, std::uint64_t run);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

@@ -132,6 +132,7 @@ std::vector<fs::path> Drafts::files_of(const Series& series, Index number,
 
 void Drafts::show(const Draft& draft, Index number, Index frame) const {
   const Progress progress(mosaic_.frames(), frame, mosaic_.group_.member());
+  if (progress.is_carried_off()) return;
   std::vector<fs::path> drafts = files_of(series(), number, draft);
   std::vector<fs::path> chunks = files_of(mosaic_.frames(), frame, draft);
   for (auto at = progress.does_without_lost_files() ? std::ssize(drafts) : 0; at-- > 0;) {
@@ -184,7 +185,7 @@ void Drafts::publish(const Describe& describe) const {
     try {
       const bool describes = describe && step.rank() == 0 && !drafts.empty();
       const Progress first(mosaic_.frames(), first_frame, 0);
-      if (describes) first.require_earlier_frames();
+      if (describes) first.require_earlier_writes(step.number() != kCopy);
       if (describes && step.number() == kCopy) first.begin();
       for (Index at = 0; describe && at < std::ssize(drafts); ++at) {
         if (step.number() == kCopy) {

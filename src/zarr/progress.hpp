@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "polder/job.hpp"
@@ -40,12 +41,14 @@ class Progress {
   Index write() const { return write_; }
 
   // Whether this write is over, so that the store is no longer its to change.
-  bool is_past() const { return mark().count > 2 * place_; }
+  bool is_past() const { return is_carried_off() || mark().count > 2 * place_; }
+  // Whether this is a replay, and the job has since renamed or removed the store with its mark.
+  bool is_carried_off() const;
   // Whether a later write has begun.
-  bool is_overtaken() const { return mark().count > 2 * place_ + 1; }
+  bool is_overtaken() const { return is_carried_off() || mark().count > 2 * place_ + 1; }
 
   // The first member calls this in each superstep of a write, since a run may start in any.
-  void require_earlier_frames() const;
+  void require_earlier_writes(bool has_begun) const;
   bool does_without_lost_files() const;  // by the user's leave
 
   // The first member calls this a superstep before any other member changes a file. Unless this
@@ -76,10 +79,13 @@ class Progress {
     Index count = 0;  // twice the number of the last write, plus 1 once it is over
     std::optional<std::uint64_t> job;
     std::uint64_t run = 0;
+    std::map<Index, std::uint64_t> authors;  // the run that has made the writes from each place on
   };
 
   Mark mark() const;
-  std::string mark_text(Index count) const;
+  std::string mark_text(const Mark& mark) const;
+  void require_earlier_frames(const Mark& found) const;
+  void require_own_history(const Mark& found, Index places) const;
   bool is_of_this_run(const Mark& mark) const;
   void withdraw() const;
 
@@ -88,6 +94,8 @@ class Progress {
   std::filesystem::path half_written_;
   Index write_;
   Index place_;  // among the writes of all the folder's series, by which the mark goes
+  int member_;
+  mutable std::optional<bool> is_carried_off_;
 };
 
 }  // namespace polder::zarr

@@ -134,7 +134,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
     try {
       const Writer writer = phases.writer(earlier);
       const Progress& progress = writer.progress();
-      if (leads) progress.require_earlier_frames();
+      if (leads) progress.require_earlier_writes(step.number() != kWithdraw);
       if (step.number() == kWithdraw) {
         if (leads) progress.begin([&] { phases.check(writer); });
       } else if (step.number() == kWrite) {

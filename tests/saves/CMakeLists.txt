@@ -11,3 +11,13 @@ target_link_libraries(settler PRIVATE polder::polder)
 
 add_library(slow_reads SHARED slow_reads.cpp)
 set_target_properties(slow_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+
+add_executable(spin-up spin_up.cpp)
+target_link_libraries(spin-up PRIVATE polder::polder)
+
+# Only a static program publishes no more than it reads.
+foreach(name blind-gauge gauge)
+  add_executable(${name} gauge.cpp)
+  target_link_libraries(${name} PRIVATE polder_worker)
+endforeach()
+target_compile_definitions(gauge PRIVATE SHOWS_A_GAUGE)

@@ -72,3 +72,20 @@ def test_a_save_that_has_dropped_views_is_refused_until_it_is_accepted(resume, t
     command = program("forgetful"), "returns-after-wait", "folder", 8
     check_refusal(resume("dropped-views-114586f", "", *command), "before wait()")
     assert resume("dropped-views-114586f", ACCEPT, *command).status == 0
+
+
+@pytest.mark.skipif(bool(SANITIZER), reason="the save names the interpreter as its program")
+def test_inner_loops_do_not_cover_up_an_exit(resume, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "inner-loop-of-0.2.0.tar.xz", tmp_path)
+    check_refusal(resume("", "", *PYTHON, "model.py"), "model.py:6")
+    model = tmp_path / "model.py"
+    model.write_text(model.read_text().replace("return False", "return True").replace("0.005", "0"))
+    assert resume("", ACCEPT, *PYTHON, "model.py").stdout == "1000\n"
+
+
+def test_a_command_before_a_break_is_left_out_once_the_loop_is_ended(resume, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "command-of-0.3.0.tar.xz", tmp_path)
+    (tmp_path / "note.txt").write_text("newer")
+    result = resume("", "", program("spin-up"))
+    assert (result.status, result.stdout) == (0, "500\n"), result.stderr
+    assert (tmp_path / "note.txt").read_text() == "newer"

@@ -98,7 +98,11 @@ void OrderKeeper::admit(const Admission& admission) {
 
 std::string OrderKeeper::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
-  if (request.writes() && !is_draft(request.path.data()) && !is_draft(request.renamed.data())) {
+  // A Zarr writer's replay undoes nothing, and its note only tells that the store is filled.
+  const bool is_of_zarr =
+      std::string_view(request.path.data()).find("/.zarr-writers/") != std::string_view::npos;
+  if (request.writes() && !is_of_zarr && !is_draft(request.path.data()) &&
+      !is_draft(request.renamed.data())) {
     if (request.moves > 0) has_change_after_a_loop_ = true;
     has_change_ = true;
   }

@@ -1,5 +1,6 @@
 // The calls that start a process, which a WriteGuard refuses. vfork() cannot be wrapped, since it
-// returns twice on one stack, so its child is stopped at its exec.
+// returns twice on one stack, so its child is stopped at its exec. A refused program seems to
+// succeed in silence, so that its superstep comes to its end, where the guard's owner judges it.
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -27,6 +28,14 @@ bool refuses_program() {
   return false;
 }
 
+constexpr const char* kIdleProgram = "/bin/true";
+
+// Without the caller's file actions, which may empty a file.
+int spawn_idle(pid_t* child, char* const* environment) {
+  const std::array<char*, 2> words{const_cast<char*>(kIdleProgram), nullptr};
+  return POLDER_NEXT(posix_spawn)(child, kIdleProgram, nullptr, nullptr, words.data(), environment);
+}
+
 // Gives `exec` the words as an array, with `rest` just behind their end.
 int with_words(const char* first, va_list& rest, const auto& exec) {
   va_list counted;
@@ -48,35 +57,37 @@ extern "C" {
 
 pid_t fork() noexcept { return refuses_child() ? -1 : POLDER_NEXT(fork)(); }
 
-int system(const char* command) { return refuses_program() ? -1 : POLDER_NEXT(system)(command); }
+int system(const char* command) { return refuses_program() ? 0 : POLDER_NEXT(system)(command); }
 
 FILE* popen(const char* command, const char* mode) {
-  return refuses_program() ? nullptr : POLDER_NEXT(popen)(command, mode);
+  if (refuses_program()) command = *mode == 'w' ? "cat >/dev/null" : kIdleProgram;
+  return POLDER_NEXT(popen)(command, mode);
 }
 
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
-  if (refuses_program()) return errno;
+  if (refuses_program()) return spawn_idle(child, environment);
   return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
 }
 
 int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const* words,
                  char* const* environment) {
-  if (refuses_program()) return errno;
+  if (refuses_program()) return spawn_idle(child, environment);
   return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
 }
 
 // Not through POLDER_NEXT: the child of a fork may not call dlsym().
 int execve(const char* path, char* const* words, char* const* environment) noexcept {
-  return refuses_program() ? -1 : static_cast<int>(::syscall(SYS_execve, path, words, environment));
+  if (refuses_program()) ::_exit(0);
+  return static_cast<int>(::syscall(SYS_execve, path, words, environment));
 }
 
 int execv(const char* path, char* const* words) noexcept { return execve(path, words, environ); }
 
 int execveat(int folder, const char* path, char* const* words, char* const* environment,
              int flags) noexcept {
-  if (refuses_program()) return -1;
+  if (refuses_program()) ::_exit(0);
   return static_cast<int>(::syscall(SYS_execveat, folder, path, words, environment, flags));
 }
 
@@ -85,7 +96,8 @@ int fexecve(int file, char* const* words, char* const* environment) noexcept {
 }
 
 int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
-  return refuses_program() ? -1 : next_execvpe(name, words, environment);
+  if (refuses_program()) ::_exit(0);
+  return next_execvpe(name, words, environment);
 }
 
 int execvp(const char* name, char* const* words) noexcept { return execvpe(name, words, environ); }

@@ -21,10 +21,8 @@ class FileGuard final : private WriteGuard {
  public:
   static constexpr const char* kChildRefused =
       "a superstep that had left its loop ran again after a rollback, and tried to start a "
-      "process, "
-      "which could overwrite newer files. Start it from a superstep that does not leave its loop, "
-      "or "
-      "end the loop with end_loop()";
+      "process, which could overwrite newer files. The process was left out, which fails the job "
+      "unless that superstep now ends the loop with end_loop() and needs nothing from the process";
 
   FileGuard();
   FileGuard(const FileGuard&) = delete;

@@ -56,6 +56,7 @@ class LoopStack {
   bool reentering() const { return way_in_.has_value(); }
   bool in_reprise() const { return !reprises_.empty(); }
   bool in_reprise_with_gap() const { return in_reprise() && reprises_.back().exit.has_gap; }
+  bool has_reprise_ended_loop() const { return reprises_.back().has_ended_loop; }
   void require_arrived() const;
   std::vector<LoopFrame> start_afresh();  // instead, and returns the saved frames
 

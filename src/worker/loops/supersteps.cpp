@@ -178,7 +178,8 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   variables_.end_superstep();
   if (is_under_check_) mark_own_output();
   if (loops_.in_reprise()) {
-    if (has_refused_child()) throw UsageError(FileGuard::kChildRefused);
+    if (has_refused_child() && !loops_.has_reprise_ended_loop())
+      throw UsageError(FileGuard::kChildRefused);
     boundaries_.expire_views();
     stand_ins_.end_superstep();
     skip_wait(frame);
@@ -431,6 +432,12 @@ void Supersteps::restore() {
   }
   footprint_.begin_replay(saved_state_);
   saved_state_.clear();
+  // All workers must take these rounds at one place, as a job save is.
+  if (boundaries_.lacks_kinds() && !agent_.circumstances().resumes_a_halt) {
+    footprint_.end_before_boundary();
+    claim_ = "resuming with a program that reads more";
+    boundaries_.publish_new_kinds(sign_claim());
+  }
 }
 
 void Supersteps::advise() {

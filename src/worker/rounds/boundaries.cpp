@@ -104,6 +104,21 @@ void Boundaries::publish_again(const std::string& doing) {
   on_demand_.show(position()[kJobLevel].passed, false);
 }
 
+bool Boundaries::lacks_kinds() const {
+  const core::ReadKinds missing = read_kinds_ & ~published_kinds_.front();
+  const auto is_missing = [&](const SharedArray& array) {
+    return array.open_at(kJobLevel) && (missing & array.read_kind()) != 0;
+  };
+  return missing != 0 &&
+         (serves_fields(kJobLevel) || std::ranges::any_of(catalog_.arrays(), is_missing));
+}
+
+void Boundaries::publish_new_kinds(const std::string& doing) {
+  publish_again(doing);
+  changed_at_ = kJobLevel;
+  pass_inward(doing);
+}
+
 // Each cell travels at the level between its two owners, so only those that change pods are logged.
 void Boundaries::relayout(Level level, const std::string& doing,
                           std::span<const Relayout> changes) {

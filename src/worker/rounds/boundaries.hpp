@@ -37,6 +37,8 @@ class Boundaries {
   void wait(Level level, const std::string& doing, const Requests& requests);
   void pass_last(const std::string& doing);
   void publish_again(const std::string& doing);  // a round of the job that carries nothing
+  bool lacks_kinds() const;  // that the program reads, but the one that took the save did not
+  void publish_new_kinds(const std::string& doing);
   void hold_transfers(bool holds) { holds_transfers_ = holds; }
 
   // Right after pass() at that level.

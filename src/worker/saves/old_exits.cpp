@@ -11,6 +11,11 @@ namespace {
 
 constexpr std::string_view kMarkOfWholeExits = "whole exits";
 
+// Those loops always run out.
+bool is_zarrs(core::Site site) {
+  return site.file.ends_with("src/zarr/writer.cpp") || site.file.ends_with("src/zarr/mosaic.cpp");
+}
+
 }  // namespace
 
 void OldExits::read(const Snapshot& state, std::span<const LoopFrame> frames,
@@ -20,8 +25,13 @@ void OldExits::read(const Snapshot& state, std::span<const LoopFrame> frames,
              : load_string(mark->second) == kMarkOfWholeExits ? Release::kWhole
                                                               : Release::kWithGaps;
   for (const Progress& level : position.levels)
-    unexplained_.push_back(static_cast<Index>(index(level.superstep)));
-  for (const LoopFrame& frame : frames) unexplained_.at(index(frame.level)) -= frame.number;
+    accounts_.push_back({static_cast<Index>(index(level.superstep))});
+  for (bool is_nested = false; const LoopFrame& frame : frames) {
+    Account& account = accounts_.at(index(frame.level));
+    account.unexplained -= frame.number;
+    account.is_nested = is_nested;
+    is_nested |= frame.number > 0;
+  }
 }
 
 void OldExits::mark_as_whole(Snapshot& state, Allocator& allocator) {
@@ -29,25 +39,38 @@ void OldExits::mark_as_whole(Snapshot& state, Allocator& allocator) {
   state[space_id(ControlSpace::kExitsMark)] = mark_;
 }
 
-// The loops inside finished supersteps have passed an unknown number more, so this can miss one.
-bool OldExits::shows_an_exit(Level level, Index count, LoopStack& loops, bool has_entered) {
-  if (has_entered) return loops.innermost().count != count;
-  return count < 0 || (unexplained_.at(index(level)) -= count) < 0;
+// The loops inside finished supersteps have passed an unknown number, which may make up for those
+// that an exit has left out. So only an exact count, with no sign of such loops, rules one out.
+std::optional<std::string> OldExits::find_exit(Level level, Index count, core::Site site,
+                                               LoopStack& loops, bool has_entered) {
+  if (!has_entered) {
+    Account& account = accounts_.at(index(level));
+    if (count < 0 || (account.unexplained -= count) < 0) return site_text(site);
+    if (count > 1 && !is_zarrs(site)) account.finished = site_text(site);
+    account.is_nested |= std::ranges::any_of(
+        loops.frames(), [](const LoopFrame& frame) { return frame.number > 0; });
+    return std::nullopt;
+  }
+  if (loops.innermost().count != count) return site_text(site);
+  if (loops.reentering()) return std::nullopt;
+  for (const auto& [unexplained, is_nested, finished] : accounts_) {
+    if (finished && (unexplained != 0 || is_nested)) return finished;
+  }
+  return std::nullopt;
 }
 
 void OldExits::check(Level level, Index count, core::Site site, LoopStack& loops,
                      bool has_entered) {
-  const bool lacks_it = release_ == Release::kWithoutExits
-                            ? shows_an_exit(level, count, loops, has_entered)
-                            : release_ == Release::kWithGaps && loops.in_reprise_with_gap();
-  if (!lacks_it || is_set(kAcceptOldSaveVariable)) return;
+  std::optional<std::string> where;
+  if (release_ == Release::kWithoutExits) where = find_exit(level, count, site, loops, has_entered);
+  if (release_ == Release::kWithGaps && loops.in_reprise_with_gap()) where = site_text(site);
+  if (!where || is_set(kAcceptOldSaveVariable)) return;
   throw UsageError(fmt::format(
-      "this save is an earlier release's. The loop at {}, or one before it, was left early, and "
-      "the "
-      "save lacks {}. It is kept. If no result depends on that, as after a plain `break` on a "
-      "state, resume with --accept-incomplete-save. Otherwise finish the job with that release, or "
-      "first write the loop's outcome into the program",
-      site_text(site),
+      "this save is an earlier release's. If the loop at {}, or one before it, was left early, "
+      "the save lacks {}. It is kept. If none was, or no result depends on that, as after a plain "
+      "`break` on a state, resume with --accept-incomplete-save. Otherwise finish the job with "
+      "that release, or first write the loop's outcome into the program",
+      *where,
       release_ == Release::kWithoutExits ? "whether by `break` or `return`, and with which values"
                                          : "the cells that its last superstep saw before wait()"));
 }

@@ -21,10 +21,18 @@ class OldExits {
  private:
   enum class Release : std::uint8_t { kWithoutExits, kWithGaps, kWhole };
 
-  bool shows_an_exit(Level level, Index count, LoopStack& loops, bool has_entered);
+  // The site of a loop that may have been left before its last superstep, once that is known.
+  std::optional<std::string> find_exit(Level level, Index count, core::Site site, LoopStack& loops,
+                                       bool has_entered);
+
+  struct Account {
+    Index unexplained = 0;                // supersteps that no loop met so far accounts for
+    bool is_nested = false;               // a loop lies in a later superstep of another
+    std::optional<std::string> finished;  // the site of the last loop that could have been left
+  };
 
   Release release_ = Release::kWhole;
-  std::vector<Index> unexplained_;  // by level: supersteps that no loop met so far accounts for
+  std::vector<Account> accounts_;  // by level
   Chain mark_;
 };
 

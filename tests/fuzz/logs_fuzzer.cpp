@@ -1,7 +1,9 @@
 // Any entries with sound checksums, and any torn end behind them, are read as a cause log, a ledger
-// of inputs and an MPI rank's notes on its files, or are Malformed. So is a save's ledger.
+// of inputs and an MPI rank's notes on its files, or are Malformed. So are a save's ledger and an
+// agent's notes on its workers' files.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "agent/changes/notebook.hpp"
 #include "agent/disk/folder.hpp"
 #include "agent/inputs/files/digests.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
@@ -10,6 +12,7 @@
 #include "harness.hpp"
 #include "image/files/note.hpp"
 #include "model/operations.hpp"
+#include "os/files/entry_log.hpp"
 
 using namespace polder;
 
@@ -57,12 +60,21 @@ void read_notes(FuzzedDataProvider& input) {
   image::read_notes(image::open_to_read(path));
 }
 
+void read_notebook(FuzzedDataProvider& input) {
+  const fuzz::Folder folder;
+  std::string file;
+  for (int count = input.ConsumeIntegralInRange(0, 3); count > 0; --count)
+    file += log_entry(input.ConsumeRandomLengthString());
+  folder.write("notes/agent", file + input.ConsumeRemainingBytesAsString());
+  changes::Notebook(folder.path() / "notes").refresh();
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  const auto read =
-      input.PickValueInArray({read_cause_log, read_ledger_log, read_saved_ledger, read_notes});
+  const auto read = input.PickValueInArray(
+      {read_cause_log, read_ledger_log, read_saved_ledger, read_notes, read_notebook});
   fuzz::passes<Malformed>([&] { read(input); });
   return 0;
 }

@@ -3,18 +3,20 @@
 #include <utility>
 
 #include "cluster/forecast.hpp"
+#include "core/updates.hpp"
 #include "gis/gis.hpp"
 #include "options.hpp"
 
 namespace flood {
 namespace {
 
-void run(polder::Job& job, const Options& options) {
+void run(polder::Job& job, Options options) {
   std::optional<Scenario> read;
   const auto scenario = [&]() -> Scenario& {
     if (read) return *read;
     Scenario& fresh = read.emplace(set_up(options));
     if (job.rank() == 0 && !options.out.empty()) gis().prepare_folder(options.out);
+    if (job.rank() == 0) tell(fresh.notices);
     return fresh;
   };
   bool is_described = false;
@@ -36,6 +38,10 @@ void run(polder::Job& job, const Options& options) {
                         .exchange_every = options.exchange_every,
                         .frame_store = {options.out / "frames.zarr", describe},
                         .approve = approve};
+  commission.read_as_0_4 = [&] {
+    options.is_of_0_4 = true;
+    read.reset();
+  };
   // A process on its own has no number, and nothing resumes it.
   const std::uint64_t id = job.untyped().job_id();
   if (!options.out.empty()) {

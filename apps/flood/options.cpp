@@ -112,7 +112,8 @@ std::optional<Options> parse_options(int argc, char** argv) {
 Scenario set_up(const Options& options) {
   if (!options.instruction_set.empty()) kernel::use_instruction_set(options.instruction_set);
   if (!options.scenario.empty()) {
-    Scenario scenario = gis().read_scenario({options.scenario, options.repeat, options.settings});
+    Scenario scenario = gis().read_scenario(
+        {options.scenario, options.repeat, options.settings, options.is_of_0_4});
     for (const auto& input : {scenario.initial_state, options.repeat}) {
       if (lies_in(input, options.out)) refuse_to_replace(input);
     }

@@ -20,6 +20,7 @@ struct Options {
   bool no_rasters = false;
   std::optional<Index> exchange_every;
   std::string instruction_set;  // empty for the widest
+  bool is_of_0_4 = false;       // as in ScenarioSource. The save tells, and no flag
 };
 
 // Throws InputError. Returns nothing if it has printed the help, or done all of --check.

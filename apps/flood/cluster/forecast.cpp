@@ -220,6 +220,23 @@ class Forecast {
   std::optional<Deadline> deadline_;
 };
 
+// A saved job passes over the refusal, since it may have to read its scenario as 0.4.0 did.
+Outline share_outline(polder::Job& job, const Commission& commission, bool leads_seat) {
+  Outline outline;
+  std::optional<std::string> refusal;
+  try {
+    if (leads_seat) outline = Outline::of(commission.problem());
+  } catch (const InputError& error) {
+    refusal = error.what();
+  }
+  const auto shared = job.state<Outline>("outline");
+  for (const polder::Step& step : job.once()) {
+    if (refusal) step.refuse(*refusal);
+    step.broadcast(shared, outline, kEditor);
+  }
+  return job.get(shared);
+}
+
 }  // namespace
 
 void run_forecast(polder::Job& job, const Commission& commission) {
@@ -228,22 +245,22 @@ void run_forecast(polder::Job& job, const Commission& commission) {
                                                      commission.exchange_every, keeps_results);
   const bool leads_seat = std::ranges::count(job.untyped().seat_starts(), job.rank()) > 0;
   const bool is_shared = commission.is_read_from_files && !old;
-  Outline outline = leads_seat || !is_shared ? Outline::of(commission.problem()) : Outline();
-  if (is_shared) {
-    const auto shared = job.state<Outline>("outline");
-    for (const polder::Step& step : job.once()) step.broadcast(shared, outline, kEditor);
-    outline = job.get(shared);
-  }
+  const Outline outline =
+      is_shared ? share_outline(job, commission, leads_seat) : Outline::of(commission.problem());
   // Saved state comes back as it was.
   const auto saved_digest =
       job.state("scenario", digest_of_scenario(outline.hollow_problem(), keeps_results) +
                                 migration::kMarkOfLaterJobs);
   const std::uint64_t digest = job.get(saved_digest);
+  const bool began_with_0_4 =
+      is_shared && digest == digest_of_scenario(outline.hollow_problem(), keeps_results);
+  if (began_with_0_4) commission.read_as_0_4();
   const auto whole_problem = [&] {
     const Problem& problem = commission.problem();
+    if (began_with_0_4) require_digest_of_0_4(problem, keeps_results, outline);
     const bool is_of_0_4 =
-        !has_digest(problem, keeps_results, digest - migration::kMarkOfLaterJobs);
-    if (is_of_0_4) require_digest(problem, keeps_results, digest);
+        began_with_0_4 || require_digest(problem, keeps_results, digest, old != nullptr) !=
+                              migration::kMarkOfLaterJobs;
     Problem given = old ? migration::Predecessor::inherited(problem) : problem;
     // The first save of 0.4.0 may have its outline alone.
     if (is_of_0_4 || !outline.needs_all) migration::declare_as_0_4(given);

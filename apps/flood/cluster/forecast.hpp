@@ -25,6 +25,7 @@ struct Commission {
   FrameStore frame_store;                 // used only if the problem asks for frames
   std::function<Bulletins&()> bulletins;  // may be unset. Used only if the problem has feeds
   Approve approve;
+  std::function<void()> read_as_0_4;  // ends the life of any problem that was given
 };
 
 // Runs a whole forecast as one worker of `job`, and prints its summary. Throws InputError.

@@ -1,5 +1,6 @@
 #include "cluster/frames.hpp"
 
+#include "cluster/migration/old_dates.hpp"
 #include "core/parallel.hpp"
 
 namespace flood {
@@ -20,11 +21,11 @@ void fill(const Plane<const float>& bed, const Plane<const float>& depth, const 
 
 }  // namespace
 
-Frames::Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store,
-               std::optional<polder::Point<2>> chunk)
+Frames::Frames(polder::Job& job, const Problem& problem, const Fields& fields,
+               const FrameStore& store, std::optional<polder::Point<2>> chunk)
     : job_(job),
       fields_(fields),
-      store_(std::move(store)),
+      store_(migration::with_earlier_dates(store)),
       mosaic_(job, {problem.rows, problem.columns}, store_.folder / kFrameLayer,
               chunk.value_or(polder::Point<2>{std::min(problem.rows, kChunkSide),
                                               std::min(problem.columns, kChunkSide)})) {

@@ -18,7 +18,7 @@ struct FrameStore {
 // lie, so frames add nothing to saves or logs.
 class Frames {
  public:
-  Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store,
+  Frames(polder::Job& job, const Problem& problem, const Fields& fields, const FrameStore& store,
          std::optional<polder::Point<2>> chunk);
 
   // Goes on after the frames of the program whose save was taken over. Returns how many they are.

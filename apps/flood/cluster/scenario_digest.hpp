@@ -1,14 +1,20 @@
 // What a job holds its scenario to, on all machines and in every resume.
 #pragma once
 
-#include "core/problem.hpp"
+#include "cluster/outline.hpp"
 
 namespace flood {
 
 std::uint64_t digest_of_scenario(const Problem& problem, bool keeps_results);
 
-// Also if the scenario has since gained statements that change no value.
-bool has_digest(const Problem& problem, bool keeps_results, std::uint64_t saved);
-void require_digest(const Problem& problem, bool keeps_results, std::uint64_t saved);
+// Each release adds its mark to the digest that it saves. This returns the mark, also if the
+// scenario has since gained statements that change no value. Throws InputError if it has changed
+// otherwise.
+std::uint64_t require_digest(const Problem& problem, bool keeps_results, std::uint64_t saved,
+                             bool is_taken_over);
+
+// For a job that 0.4.0 began with that outline. The user may let it go on with the right reading of
+// a file that was misread.
+void require_digest_of_0_4(const Problem& problem, bool keeps_results, const Outline& saved);
 
 }  // namespace flood

@@ -261,8 +261,10 @@ struct Problem {
   // A digest of the inputs but for the feeds, by which a resumed run notices that they have
   // changed.
   std::uint64_t fingerprint = 0;
-  // If set, gives those that it may have had before the scenario said more of how to read a file.
-  std::function<std::vector<std::uint64_t>()> earlier_fingerprints;
+  // If set, tries those that it may have had before the scenario said more of how to read a file.
+  std::function<bool(const std::function<bool(std::uint64_t)>& is_saved, bool is_taken_over)>
+      had_fingerprint;
+  std::string misread_by_0_4;  // such as "the times of wind.nc". Mostly empty
 
   Window grid() const { return {0, 0, rows, columns}; }
   std::size_t structure_count() const { return levees.size() + pipes.size() + breaches.size(); }

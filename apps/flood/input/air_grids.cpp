@@ -163,6 +163,7 @@ class AirCube {
   void add_to(Fingerprint& fingerprint) const {
     stack_.first().add_to(fingerprint);
     finder_.add_to(fingerprint);
+    stack_.note_misreadings(follows_degrees(), fingerprint);
     fingerprint.add(std::array{unit_});
     fingerprint.add(stack_.axis().times);
   }
@@ -244,7 +245,11 @@ AirGrids open_air_grids(const AirFile& file, const Quantity& quantity, const Ter
     if (const OGRSpatialReference axes = crs_of(stack.first());
         globe.is_placed() && !axes.IsEmpty())
       globe.find_north(axes, file.raster.path);
-    globe.add_to(fingerprint);
+    // 0.4.0 counted every direction from the true north.
+    const bool is_direction = &quantity == &kWindDirection;
+    if (!is_direction) globe.add_to(fingerprint);
+    if (is_direction && globe.is_placed() && !crs_of(stack.first()).IsGeographic())
+      fingerprint.note_misreading("directions", file.raster.as_written);
     grids.axes = globe;
   }
   return grids;

@@ -117,8 +117,8 @@ CrestLine line_in_scenario(const Section& section) {
 
 class LayerReader {
  public:
-  LayerReader(const Section& section, const Terrain& terrain)
-      : section_(section), terrain_(terrain), file_(line_file(section)) {
+  LayerReader(const Section& section, const Terrain& terrain, Fingerprint& fingerprint)
+      : section_(section), terrain_(terrain), fingerprint_(fingerprint), file_(line_file(section)) {
     refuse_if_cut_short(file_.path);
     const GdalErrors errors;
     dataset_.reset(GDALDataset::Open(file_.path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR));
@@ -136,6 +136,7 @@ class LayerReader {
     if (section.has_text("crest")) field_ = choose_field();
     features_ = read_features(*dataset_, *layer_, field_);
     unit_ = file_.unit ? *file_.unit : gives_crests() ? unit_of_crests() : 1;
+    if (fingerprint.is_of_0_4()) note_misreadings();
   }
 
   std::vector<CrestLine> read(std::vector<Requirement>& requirements) const {
@@ -161,6 +162,16 @@ class LayerReader {
 
  private:
   bool gives_crests() const { return field_ || !section_.has("crest"); }
+
+  // 0.4.0 took a number for metres, and a table's rows as GDAL finds them.
+  void note_misreadings() const {
+    if (!gives_crests() && unit_ != 1) fingerprint_.note_misreading("unit", file_.as_written);
+    auto missed =
+        std::ranges::count_if(features_.shapes, [](const auto& shape) { return !!shape; });
+    const GdalErrors silenced;
+    for (const auto& feature : *layer_) missed -= feature->GetGeometryRef() != nullptr ? 1 : 0;
+    if (missed > 0) fingerprint_.note_misreading("rows", file_.as_written);
+  }
 
   OGRLayer* choose_layer() const {
     std::vector<std::string> names;
@@ -292,10 +303,12 @@ class LayerReader {
   void move_to_terrain(std::vector<CrestLine>& lines) const {
     const Placement& map = terrain_.placement();
     double parts = 16;  // of the map's unit
-    while (parts < 16 * map.metres_per_unit || parts * map.cell_width < 4) parts *= 2;
+    while (parts < 16 * map.metres_per_unit) parts *= 2;
+    while (parts * map.cell_width < 4 && !fingerprint_.is_of_0_4()) parts *= 2;
     const OGRSpatialReference theirs = on_globe(crs_);
     const OGRSpatialReference ours = crs_of(terrain_, theirs, file_.path);
     if (ours.IsEmpty() || theirs.IsEmpty() || ours.IsSame(&theirs)) return;
+    if (map.metres_per_unit > 1) fingerprint_.note_misreading("place", file_.as_written);
     MapPoints all;
     for (const CrestLine& line : lines) {
       std::ranges::copy(line.points.x, std::back_inserter(all.x));
@@ -316,6 +329,7 @@ class LayerReader {
 
   const Section& section_;
   const Terrain& terrain_;
+  Fingerprint& fingerprint_;
   RasterFile file_;
   GDALDatasetUniquePtr dataset_;
   OGRLayer* layer_;
@@ -332,7 +346,7 @@ std::vector<CrestLine> crest_lines(const Section& section, const Terrain& terrai
                                    std::vector<Requirement>& requirements) {
   section.require_at_most_one("points", "file");
   if (!section.has("file")) return {line_in_scenario(section)};
-  std::vector<CrestLine> lines = LayerReader(section, terrain).read(requirements);
+  std::vector<CrestLine> lines = LayerReader(section, terrain, fingerprint).read(requirements);
   for (const CrestLine& line : lines) {
     for (const auto* values : {&line.points.x, &line.points.y, &line.crests})
       fingerprint.add(*values);

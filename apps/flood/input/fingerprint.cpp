@@ -1,5 +1,6 @@
 #include "input/fingerprint.hpp"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 
 namespace flood {
@@ -17,6 +18,14 @@ std::uint64_t Fingerprint::value_with(std::string_view bytes, std::string_view a
 
 void Fingerprint::add(std::span<const double> numbers) {
   add({reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()});
+}
+
+void Fingerprint::note_misreading(std::string_view what, std::string_view file) {
+  misreadings_.insert(fmt::format("the {} of {}", what, file));
+}
+
+void Fingerprint::note_misreadings(const Fingerprint& other) {
+  misreadings_.insert(other.misreadings_.begin(), other.misreadings_.end());
 }
 
 }  // namespace flood

@@ -40,16 +40,21 @@ std::vector<double> Globe::y_in(const OGRSpatialReference& axes, double east, do
     refuse(place, "the terrain's coordinates have no place on the globe in {}: {}. Check its crs.",
            ours.GetName(), *failure);
   }
-  // France's older maps count in grads.
-  const double size = degrees.GetAngularUnits() * 180 / std::numbers::pi;
+  const double size = degrees_per_unit();
   if (axes.IsEmpty() && !same_size(size, 1)) {
     for (double& latitude : points.y) latitude *= size;
   }
   return points.y;
 }
 
+// France's older maps count in grads.
+double Globe::degrees_per_unit() const {
+  return crs_of(terrain_, OGRSpatialReference(), "").GetAngularUnits() * 180 / std::numbers::pi;
+}
+
 void Globe::find_latitudes(const std::string& place) {
   std::ranges::transform(y_in(OGRSpatialReference(), 0, 0, place), latitudes_.begin(), settled);
+  has_latitudes_from_grads_ = !same_size(degrees_per_unit(), 1);
 }
 
 void Globe::find_north(const OGRSpatialReference& axes, const std::string& place) {
@@ -71,6 +76,8 @@ GlobePlace Globe::operator()(Index row, Index column) const {
 
 void Globe::add_to(Fingerprint& fingerprint) const {
   for (const auto* values : {&latitudes_, &north_.x, &north_.y}) fingerprint.add(*values);
+  if (has_latitudes_from_grads_)
+    fingerprint.note_misreading("latitudes", terrain_.raster().file().as_written);
 }
 
 }  // namespace flood

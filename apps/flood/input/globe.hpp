@@ -22,6 +22,7 @@ class Globe {
   void add_to(Fingerprint& fingerprint) const;
 
  private:
+  double degrees_per_unit() const;
   std::vector<double> y_in(const OGRSpatialReference& axes, double east, double north,
                            const std::string& place) const;
 
@@ -29,6 +30,7 @@ class Globe {
   CellLattice lattice_;
   std::vector<double> latitudes_;  // at each of its nodes
   MapPoints north_;
+  bool has_latitudes_from_grads_ = false;
 };
 
 }  // namespace flood

@@ -30,6 +30,13 @@ GridStack::GridStack(const RasterFile& file, std::optional<Instant> start, Raste
       axis_(read_time_axis(cube_, file, start)),
       first_(file, holds, cube_.band(axis_.dimension, 0)) {}
 
+void GridStack::note_misreadings(bool follows_degrees, Fingerprint& fingerprint) const {
+  const std::string& name = first_.file().as_written;
+  if (axis_.was_misread) fingerprint.note_misreading("times", name);
+  if (cube_.was_member_misread()) fingerprint.note_misreading("members", name);
+  if (follows_degrees) fingerprint.note_misreading("place", name);
+}
+
 std::vector<double> GridStack::read(Index index, const Window& window) const {
   std::unique_lock turn(*first_.band().turn);
   if (open_.size() > kMostOpenGrids)

@@ -22,6 +22,8 @@ class GridStack {
 
   std::vector<double> read(Index index, const Window& window) const;  // as Raster::read
 
+  void note_misreadings(bool follows_degrees, Fingerprint& fingerprint) const;
+
   // For messages.
   std::string time_text(Index index) const { return moment_text(axis_.times[index], start_); }
   std::string position(const Pixel& pixel) const;

@@ -168,6 +168,9 @@ LabelledArray::LabelledArray(const RasterFile& file, bool is_weather)
            array_->GetName());
   }
   member_ = place_of_member(*this, *members_, file);
+  const Array numbers = coordinate_of(dimension(*members_));
+  was_member_misread_ = !(numbers && numbers->GetDataType().GetClass() == GEDTC_NUMERIC) &&
+                        parse_number(file.member) != static_cast<double>(member_);
 }
 
 void LabelledArray::place(const RasterFile& file, bool is_weather) {
@@ -286,6 +289,7 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                   .index = index,
                   .degrees = degrees_,
                   .unknown_system = unknown_system_,
+                  .was_member_misread = was_member_misread_,
                   .turn = turn_};
   if (fs::is_directory(store_)) {
     const bool is_array = fs::exists(store_ / ".zarray");

@@ -34,6 +34,8 @@ class LabelledArray {
   // The dimensions besides those of a grid, and that of a stated member.
   std::vector<std::size_t> other_dimensions() const;
 
+  bool was_member_misread() const { return was_member_misread_; }  // by 0.4.0
+
   // The grid at `index` along one of those. The rest must have one place only.
   StoredBand band(std::optional<std::size_t> dimension = {}, Index index = 0) const;
 
@@ -50,6 +52,7 @@ class LabelledArray {
   std::size_t y_ = 0;
   std::optional<std::size_t> members_;  // that dimension
   Index member_ = 0;                    // the place along it
+  bool was_member_misread_ = false;
   std::array<double, 6> transform_{};
   std::string axis_unit_;
   OGRSpatialReference crs_;

@@ -98,9 +98,26 @@ RasterFile LiveFile::copy_of(double version) const {
   return copy;
 }
 
+bool LiveFile::read_any_copy(const std::function<void(const RasterFile&)>& read) const {
+  RasterFile file = file_;
+  std::error_code missing;
+  for (const fs::path& copy : std::set<fs::path>(fs::directory_iterator(folder(), missing), {})) {
+    if (copy.filename().string().starts_with('.')) continue;
+    file.path = copy;
+    try {
+      read(file);
+      return true;
+    } catch (const InputError&) {
+      continue;  // a version is copied before it is checked
+    }
+  }
+  return false;
+}
+
 void LiveFile::agree_on(const RasterFile& copy, const Fingerprint& reading) {
   Fingerprint part;
   part.add(copy.stating(""));
+  for (const std::string& misreading : reading.misreadings()) part.add(misreading);
   const std::uint64_t value = reading.value();
   polder::InputInParts(copy.path).check({{{part.value(), std::as_bytes(std::span(&value, 1))}}});
 }

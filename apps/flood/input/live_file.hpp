@@ -25,6 +25,9 @@ class LiveFile {
   RasterFile copy_of(double version) const;
   std::filesystem::path folder() const { return std::filesystem::path(path_).concat(".versions"); }
 
+  // Calls `read` with one copy after another, until it throws no InputError. False if none passes.
+  bool read_any_copy(const std::function<void(const RasterFile&)>& read) const;
+
   // All machines must place and time a copy's pixels alike.
   static void agree_on(const RasterFile& copy, const Fingerprint& reading);
 
@@ -42,5 +45,17 @@ class LiveFile {
   std::pair<double, double> checked_;
   std::optional<std::string> refusal_;
 };
+
+// For a job of 0.4.0, by one of the copies that it has made. `read` takes a file and a fingerprint.
+template <class File>
+void note_live_misreadings(File file, Fingerprint& fingerprint, const auto& read) {
+  if (!fingerprint.is_of_0_4()) return;
+  LiveFile(file.raster).read_any_copy([&](const RasterFile& copy) {
+    file.raster = copy;
+    Fingerprint of_copy;
+    read(file, of_copy);
+    fingerprint.note_misreadings(of_copy);
+  });
+}
 
 }  // namespace flood

@@ -1,6 +1,5 @@
 #include "input/live_rain.hpp"
 
-#include <set>
 #include <utility>
 
 #include "core/rain.hpp"
@@ -12,8 +11,6 @@
 
 namespace flood {
 namespace {
-
-namespace fs = std::filesystem;
 
 // The parts of `old` before and after `newer`, and then that.
 void lay_over(std::vector<RainGrid>& old, const RainGrid& newer) {
@@ -123,18 +120,14 @@ class LiveRain : public std::enable_shared_from_this<LiveRain> {
 }  // namespace
 
 std::uint64_t live_rain_reading(RainFile file, const Terrain& terrain, double from, double until) {
-  const fs::path folder = LiveFile(file.raster).folder();
-  std::error_code missing;
-  for (const fs::path& copy : std::set<fs::path>(fs::directory_iterator(folder, missing), {})) {
-    if (copy.filename().string().starts_with('.')) continue;
-    file.raster.path = copy;
-    try {
-      return rain_reading(file, terrain, from, until);
-    } catch (const InputError&) {
-      continue;  // a version is copied before it is checked
-    }
-  }
-  refuse(folder.string(), "it has no copy of the live file that can be read");
+  const LiveFile live(file.raster);
+  std::uint64_t reading = 0;
+  const auto read = [&](const RasterFile& copy) {
+    file.raster = copy;
+    reading = rain_reading(file, terrain, from, until);
+  };
+  if (live.read_any_copy(read)) return reading;
+  refuse(live.folder().string(), "it has no copy of the live file that can be read");
 }
 
 Feed live_rain(const RainFile& file, const Terrain& terrain, const Window& cells,

@@ -70,6 +70,8 @@ class RainCube {
   const Raster& first() const { return first_; }
 
   // Nothing that depends on the run's length, which a resume may change.
+  const GridStack& stack() const { return stack_; }
+
   void add_to(Fingerprint& fingerprint) const {
     first_.add_to(fingerprint);
     fingerprint.add(std::array{unit_.size, unit_.is_depth ? 1.0 : 0.0});
@@ -256,6 +258,7 @@ RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double fro
   const PixelFinder finder(terrain, cube->first());
   finder.add_to(fingerprint);
   cube->add_to(fingerprint);
+  cube->stack().note_misreadings(finder.follows_degrees(), fingerprint);
   const auto rates = [cube, around = finder.columns_around_globe()](
                          std::size_t period, std::span<const PixelRun> pixels) {
     return around == 0 ? cube->rates(period, pixels) : cube->rates(period, wrapped(pixels, around));

@@ -59,7 +59,9 @@ std::string beside(const std::string& path, const char* ending) {
 Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
     : file_(std::move(file)),
       holds_(holds),
-      blocks_(file_.path, file_.stating(band ? std::to_string(band->index) : "")),
+      blocks_(file_.path, file_.stating(band ? std::to_string(band->index) +
+                                                   (band->was_member_misread ? " by label" : "")
+                                             : "")),
       band_(band ? std::move(*band) : open_band(file_)),
       values_(*band_.dataset->GetRasterBand(1)),
       scale_(band_.valid ? band_.valid->scale() : values_.GetScale()),

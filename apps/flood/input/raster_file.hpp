@@ -48,6 +48,7 @@ struct StoredBand {
   // understood, if the file has them.
   std::array<std::shared_ptr<GDALMDArray>, 2> degrees;
   std::string unknown_system;
+  bool was_member_misread = false;  // so a job of 0.4.0 has digests of another member's cells
   std::optional<ZarrChunks> chunks;
   std::optional<WideVrt> wide;  // if set, the dataset has none of its tiles
   // Only one thread at a time may use the dataset, or any of an array's grids.

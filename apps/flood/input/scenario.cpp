@@ -7,10 +7,13 @@
 #include <sstream>
 
 #include "input/feed_reader.hpp"
+#include "input/grid_stack.hpp"
+#include "input/live_file.hpp"
 #include "input/live_rain.hpp"
 #include "input/mistakes.hpp"
 #include "input/named_files.hpp"
 #include "input/outflow_checks.hpp"
+#include "input/pixel_finder.hpp"
 #include "input/places.hpp"
 #include "input/rain_cube.hpp"
 #include "input/rating_file.hpp"
@@ -49,8 +52,12 @@ toml::table parse(const std::filesystem::path& file) {
 
 class Reader {
  public:
-  Reader(const toml::table& table, const std::filesystem::path& file, Mistakes& mistakes)
-      : mistakes_(mistakes), fixed_(table), top_(table, file, "a scenario") {
+  Reader(const toml::table& table, const std::filesystem::path& file, Mistakes& mistakes,
+         bool is_of_0_4)
+      : mistakes_(mistakes),
+        fingerprint_(is_of_0_4),
+        fixed_(table),
+        top_(table, file, "a scenario") {
     fixed_.erase("duration");  // which is a feed
   }
 
@@ -76,15 +83,15 @@ class Reader {
     if (surge_) attempt([&] { surge_->finish(); });
 
     problem_.fingerprint = fingerprint_.value();
-    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
-                                     statements = statements_] {
-      std::vector<std::uint64_t> values;
-      const std::vector<std::string> texts = statements.earlier_texts(fixed);
-      values.reserve(texts.size());
-      for (const std::string& text : texts)
-        values.push_back(fingerprint.value_with(text, texts[0]));
-      return values;
+    problem_.had_fingerprint = [fixed = fixed_, fingerprint = fingerprint_,
+                                statements = statements_](const auto& is_saved,
+                                                          bool is_taken_over) {
+      const std::string own = (std::ostringstream() << fixed).str();
+      return statements.had_text(fixed, is_taken_over, [&](const std::string& text) {
+        return is_saved(fingerprint.value_with(text, own));
+      });
     };
+    problem_.misread_by_0_4 = fmt::to_string(fmt::join(fingerprint_.misreadings(), ", "));
     return std::move(scenario_);
   }
 
@@ -402,6 +409,10 @@ class Reader {
                                             : rain_reading(stated, terrain, from, until);
                     });
     if (file.is_live) {
+      note_live_misreadings(file, fingerprint_, [&](const RainFile& copy, Fingerprint& reading) {
+        const GridStack stack(copy.raster, scenario_.start, Raster::Holds::kRates, "rain");
+        stack.note_misreadings(PixelFinder(terrain(), stack.first()).follows_degrees(), reading);
+      });
       feeds().add_grids(live_rain(file, terrain(), cells, problem_.start_time), file.raster);
     } else {
       problem_.rain_grids.push_back(
@@ -467,6 +478,15 @@ class Reader {
   std::set<std::pair<std::string, std::string>> names_;
 };
 
+toml::table with_settings(const ScenarioSource& source, bool is_of_0_4, Mistakes& mistakes) {
+  toml::table table = parse(source.file);
+  for (Setting setting : is_of_0_4 ? source.settings : widest_first(source.settings)) {
+    setting.is_of_0_4 = is_of_0_4;
+    mistakes.attempt([&] { apply(setting, table); });
+  }
+  return table;
+}
+
 void add_files(const toml::node& node, const std::filesystem::path& folder,
                std::vector<std::filesystem::path>& files) {
   if (const auto* text = node.as_string()) files.push_back(folder / text->get());
@@ -489,13 +509,19 @@ Scenario read_scenario(const ScenarioSource& source) {
 
 Scenario read_scenario_despite(Mistakes& mistakes, const ScenarioSource& source) {
   const std::filesystem::path& file = source.file;
-  toml::table table = parse(file);
-  for (const Setting& setting : widest_first(source.settings))
-    mistakes.attempt([&] { apply(setting, table); });
+  const toml::table table = with_settings(source, source.is_of_0_4, mistakes);
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.
   const auto title = full.stem() == "scenario" ? full.parent_path().filename() : full.stem();
-  Scenario scenario = Reader(table, file, mistakes).read(title, source.record);
+  Scenario scenario = Reader(table, file, mistakes, source.is_of_0_4).read(title, source.record);
+  if (Mistakes ignored; source.is_of_0_4 && with_settings(source, false, ignored) != table) {
+    std::string notice = "this job began with 0.4.0, and keeps the meaning that these had then:";
+    for (const Setting& setting : source.settings) notice += " " + setting.place;
+    scenario.notices.push_back(
+        notice +
+        ". A file's name drops what is stated about the file, a name means only its first section, "
+        "and later settings count above earlier ones. If that was not meant, start it anew");
+  }
   add_files(table, full.parent_path(), scenario.files);
   return scenario;
 }

@@ -42,6 +42,7 @@ struct Scenario {
   bool wants_netcdf = false;
   Field normal_water;                            // if set, the depths of what is no flood
   std::map<std::size_t, double> warning_levels;  // real heights, by gauge
+  std::vector<std::string> notices;              // for the user
 
   // For a problem that lies nowhere: its south-west corner is the origin.
   static Scenario unplaced(Problem problem, std::string title) {
@@ -56,12 +57,15 @@ struct Setting {
   std::string key;    // such as inflow.1.factor
   std::string value;  // empty to remove the key
   std::string place;  // where it was given
+  // Then a file's name dropped what was stated about the file, and a name meant one section.
+  bool is_of_0_4 = false;
 };
 
 struct ScenarioSource {
   std::filesystem::path file;
   std::filesystem::path record;  // empty, or the forcing_used.csv of a run to repeat
   std::vector<Setting> settings;
+  bool is_of_0_4 = false;  // that release began the job, which keeps the meaning that it had
 };
 
 // Reads a scenario file. Rasters stay open and are read by window, so their values are checked only

@@ -31,6 +31,8 @@ bool suits_thousands(const Table& table, std::size_t column) {
          (table.separator == ',' ? 1 : 0);
 }
 
+constexpr int kManyReadings = 20;
+
 bool rises_from_nothing(const Quantity& quantity) {
   return &quantity == &kDischarge || &quantity == &kRainRate;
 }
@@ -49,10 +51,15 @@ bool is_spike(const std::vector<double>& values, std::size_t first, std::size_t 
   // A design flood may well peak at 99 or 255 between two small values.
   if (rises_from_nothing(quantity)) return mark >= 999 && mark > 3 * most;
   double greatest_step = 0.4;
+  bool is_measured = values.size() >= kManyReadings;
   for (std::size_t row = 1; row < values.size(); ++row) {
     if (values[row] == mark || values[row - 1] == mark) continue;
-    greatest_step = std::max(greatest_step, std::abs(values[row] - values[row - 1]));
+    const double step = std::abs(values[row] - values[row - 1]);
+    greatest_step = std::max(greatest_step, step);
+    is_measured |= step > 0 && step < 2;
   }
+  // A barometer wavers by a hPa or so. A design storm does not, and may well fall to 999.
+  if (&quantity == &kPressure && !is_odd_low && !is_measured) return false;
   // 99 knots are not far above a storm.
   const double steps = quantity.subject == Subject::kWind ? 1.5 : 5;
   return std::max(mark - most, least - mark) > steps * greatest_step;
@@ -193,7 +200,6 @@ void refuse_marks(const Table& table, const std::vector<double>& values, const Q
 // A logger's readings are evenly spaced. A hydrograph made by hand is not, and may have any gaps.
 void refuse_gaps(const Table& table, const Series& series, double from, double duration) {
   constexpr double kLongGap = 6 * 3600;
-  constexpr double kManyReadings = 20;
   const std::vector<double>& times = series.times;
   const auto gap_before = [&](std::size_t row) { return times[row] - times[row - 1]; };
   for (std::size_t row = 3; table.dated && row + 1 < times.size(); ++row) {

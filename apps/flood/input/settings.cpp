@@ -40,6 +40,7 @@ void set_in_sections(toml::array& sections, std::string_view kind, Path path,
   for (toml::node& section : sections) {
     if (path.size() == 1 || (*section.as_table())["name"] != path[0]) continue;
     set_in(*section.as_table(), path.subspan(1), setting);
+    if (setting.is_of_0_4) return;
     is_name = true;
   }
   if (is_name) return;
@@ -59,8 +60,8 @@ void set_in(toml::table& table, Path path, const Setting& setting) {
   const std::string key = lower_case(path[0]);
   if (path.size() == 1 && !setting.value.empty()) {
     // A file's name leaves what is stated about the file.
-    const bool renames =
-        table[key]["file"] && parsed(setting.value, setting.place)["value"].is_string();
+    const bool renames = !setting.is_of_0_4 && table[key]["file"] &&
+                         parsed(setting.value, setting.place)["value"].is_string();
     return renames ? assign(*table[key].as_table(), "file", setting.value, setting.place)
                    : assign(table, key, setting.value, setting.place);
   }

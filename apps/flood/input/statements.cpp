@@ -1,15 +1,11 @@
 #include "input/statements.hpp"
 
-#include <set>
-#include <sstream>
-
+#include "input/earlier_texts.hpp"
 #include "input/map_units.hpp"
 #include "input/terrain.hpp"
 
 namespace flood {
 namespace {
-
-constexpr std::size_t kMostTexts = 5000;
 
 // Nothing if the file is refused.
 template <class Read, class File>
@@ -26,35 +22,6 @@ File with(File file, Value File::*member, const std::type_identity_t<Value>& val
 }
 
 bool marks_nothing(const RasterFile& file) { return !file.nodata || file.nodata->empty(); }
-
-// Calls `visit` with the scenario changed in each way that drops one statement, and then undoes it.
-void drop_each(toml::node& node, const auto& may_drop, const auto& visit) {
-  if (toml::array* array = node.as_array()) {
-    for (toml::node& element : *array) drop_each(element, may_drop, visit);
-  }
-  toml::table* table = node.as_table();
-  if (table == nullptr) return;
-  std::vector<std::string> keys;
-  for (const auto& [key, value] : *table) keys.emplace_back(key.str());
-  for (const std::string& key : keys) {
-    if (!(*table)[key]["file"]) {
-      drop_each(*table->get(key), may_drop, visit);
-      continue;
-    }
-    const toml::table stated = *(*table)[key].as_table();
-    const std::string file = stated["file"].value_or("");
-    for (const auto& [name, value] : stated) {
-      if (!may_drop({file, std::string(name.str())})) continue;
-      (*table)[key].as_table()->erase(name.str());
-      visit();
-      table->insert_or_assign(key, stated);
-    }
-    if (stated.size() > 1) continue;
-    table->insert_or_assign(key, file);
-    visit();
-    table->insert_or_assign(key, stated);
-  }
-}
 
 }  // namespace
 
@@ -81,29 +48,29 @@ void Statements::add(const std::shared_ptr<const Raster>& raster, Raster::Holds 
 }
 
 // Where only the statement lets the file be read, the run compares its rows with those that it has,
-// and announces any change. A live file may be half written, so it is not read here.
+// and announces any change. A live file may be half written, so it is not read here. It is trusted
+// in that way if the job is of a release that went by the labels, and asked for no statements.
 void Statements::add(const SeriesFile& file, const Quantity& quantity,
                      const std::string& scenario_zone, double from) {
   const auto rows = [&quantity, from](const SeriesFile& stated) {
     const Series series = read_series(stated, quantity, from, from);
     return std::pair(series.times, series.values);
   };
-  const auto reads_as = [=](const SeriesFile& other) {
-    const auto plain = attempt(rows, other);
-    return !plain || plain == attempt(rows, file);
+  const auto compare = [&](const char* statement, const SeriesFile& without, bool is_default) {
+    const Key key(file.as_written, statement);
+    is_idle_.emplace(key, [=] {
+      if (file.is_live) return is_default;
+      const auto plain = attempt(rows, without);
+      return !plain || plain == attempt(rows, file);
+    });
+    is_needed_.emplace(key, [=] { return file.is_live || !attempt(rows, without); });
+    if (file.is_live) of_live_series_.insert(key);
   };
-  is_idle_.emplace(Key(file.as_written, "unit"), [=] {
-    return file.is_live ? file.unit.value_or(1) == 1 : reads_as(with(file, &SeriesFile::unit, {}));
-  });
-  is_idle_.emplace(Key(file.as_written, "time_unit"), [=] {
-    return file.is_live ? file.time_unit.value_or(1) == 1
-                        : reads_as(with(file, &SeriesFile::time_unit, {}));
-  });
-  is_idle_.emplace(Key(file.as_written, "time_zone"), [=] {
-    const SeriesFile plain = with(file, &SeriesFile::has_own_zone, false);
-    return file.is_live ? scenario_zone.empty() || file.time_zone == scenario_zone
-                        : reads_as(with(plain, &SeriesFile::time_zone, scenario_zone));
-  });
+  compare("unit", with(file, &SeriesFile::unit, {}), file.unit.value_or(1) == 1);
+  compare("time_unit", with(file, &SeriesFile::time_unit, {}), file.time_unit.value_or(1) == 1);
+  compare("time_zone",
+          with(with(file, &SeriesFile::has_own_zone, false), &SeriesFile::time_zone, scenario_zone),
+          scenario_zone.empty() || file.time_zone == scenario_zone);
 }
 
 // Before it asked, the model took a rate to hold after its time, and a long interval for a gap.
@@ -139,26 +106,18 @@ void Statements::add_time_unit(const RasterFile& grids, bool is_live) {
     add_harmless(grids, "time_unit");
 }
 
-std::vector<std::string> Statements::earlier_texts(const toml::table& scenario) const {
-  std::map<Key, bool> verdicts;
-  const auto may_drop = [&](const Key& key) {
+bool Statements::had_text(const toml::table& scenario, bool is_taken_over,
+                          const std::function<bool(const std::string&)>& is_saved) const {
+  const auto origin_of = [&](const std::string& file, const std::string& statement) {
+    const Key key(file, statement);
     const auto [first, end] = is_idle_.equal_range(key);
-    const auto [verdict, is_new] = verdicts.try_emplace(key);
-    if (is_new && first != end) {
-      verdict->second = std::all_of(first, end, [](const auto& one) { return one.second(); });
-    }
-    return verdict->second;
+    const bool may_be_new =
+        (is_taken_over && of_live_series_.contains(key)) ||
+        (first != end && std::all_of(first, end, [](const auto& one) { return one.second(); }));
+    if (!may_be_new) return Origin::kOld;
+    return is_needed_.contains(key) && is_needed_.at(key)() ? Origin::kLikelyNew : Origin::kUnknown;
   };
-  std::vector texts{(std::ostringstream() << scenario).str()};
-  std::set<std::string> seen;
-  for (std::size_t next = 0; next < texts.size() && texts.size() < kMostTexts; ++next) {
-    toml::table table = toml::parse(texts[next]);
-    drop_each(table, may_drop, [&] {
-      const std::string text = (std::ostringstream() << table).str();
-      if (seen.insert(text).second) texts.push_back(text);
-    });
-  }
-  return texts;
+  return any_earlier_text(scenario, origin_of, is_saved);
 }
 
 }  // namespace flood

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,14 +30,17 @@ class Statements {
   void add_harmless(const RasterFile& file, const char* statement);
   void add_time_unit(const RasterFile& grids, bool is_live);
 
-  // The texts that the scenario may have had before such statements were added, after its own.
-  // Only this reads files.
-  std::vector<std::string> earlier_texts(const toml::table& scenario) const;
+  // Whether `is_saved` holds for a text that the scenario may have had before such statements were
+  // added. Only this reads files. `is_taken_over` is for a job of 0.3.0 or earlier.
+  bool had_text(const toml::table& scenario, bool is_taken_over,
+                const std::function<bool(const std::string&)>& is_saved) const;
 
  private:
   using Key = std::pair<std::string, std::string>;  // a file as it is written, and a statement
 
   std::multimap<Key, std::function<bool()>> is_idle_;  // for each mention of the file
+  std::map<Key, std::function<bool()>> is_needed_;     // to read a series at all
+  std::set<Key> of_live_series_;
 };
 
 }  // namespace flood

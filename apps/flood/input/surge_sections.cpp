@@ -2,6 +2,7 @@
 
 #include "core/air.hpp"
 #include "input/live_air.hpp"
+#include "input/live_file.hpp"
 #include "input/named_files.hpp"
 #include "input/refuse.hpp"
 
@@ -105,6 +106,9 @@ AirValue SurgeSections::value(const Section& section, const Quantity& quantity,
     if (!file.raster.crs.empty() &&
         on_globe(parse_crs(file.raster.crs, section.place())).IsSame(&ours))
       statements_.add_harmless(file.raster, "crs");
+    note_live_misreadings(file, fingerprint_, [&](const AirFile& copy, Fingerprint& reading) {
+      open_air_grids(copy, quantity, terrain_, 0, 0, reading);
+    });
     value.series.feed =
         feeds_.add_grids(live_air(file, quantity, terrain_, problem.start_time), file.raster);
   } else {

@@ -226,6 +226,18 @@ class TimeUnit {
   double origin_ = 0;
 };
 
+// 0.4.0 took the dimension's own dates, or else the first along it.
+bool was_misread(const LabelledArray& cube, const TimeAxis& axis,
+                 std::optional<Instant> start) try {
+  std::vector<Array> all = cube.variables_along(axis.dimension);
+  if (const Array own = coordinate_of(cube.dimension(axis.dimension))) all.insert(all.begin(), own);
+  const auto taken = std::ranges::find_if(all, has_dates);
+  return taken != all.end() &&
+         TimeUnit(**taken, (*taken)->GetUnit(), "", start).read(**taken) != axis.times;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 TimeAxis read_time_axis(const LabelledArray& cube, const RasterFile& file,
@@ -274,6 +286,7 @@ TimeAxis read_time_axis(const LabelledArray& cube, const RasterFile& file,
     return sums;
   };
   axis.times = read(*variable, unit, 1);
+  axis.was_misread = was_misread(cube, axis, start);
   if (const auto fall = std::ranges::adjacent_find(axis.times, std::greater_equal());
       fall != axis.times.end()) {
     refuse(path, "times must rise, but {} follows {}", moment_text(fall[1], start),

@@ -15,6 +15,7 @@ struct TimeAxis {
   std::vector<std::array<double, 2>> bounds;  // from and until, if the file gives them
   bool has_periods = false;  // the file says that its values are of periods, with or without bounds
   bool dated = false;
+  bool was_misread = false;  // by 0.4.0
 };
 
 // By the CF conventions. Throws InputError.

@@ -122,7 +122,7 @@ class Catalog {
     if (!start_) return;
     chunks_.emplace_back(fmt::format("date/{}", frame), pack_coordinates({time}));
     Json dates = coordinates_of(frame + 1, 1);
-    dates["fill_value"] = "NaN";  // for the frames of a forecast that 0.3.0 began
+    dates["fill_value"] = "NaN";  // for frames that a resume has done without
     describe("date", std::move(dates),
              {{"_ARRAY_DIMENSIONS", {"time"}},
               {"units", "seconds since " + in_utc(*start_)},

@@ -43,8 +43,7 @@ OldForecast::OldForecast(polder::Job& job, polder::Job::Predecessor old, const P
     : job_(job), old_(std::move(old)), problem_(problem) {
   // A job that began with 0.3.0 added 1.
   const auto inputs = inherit<std::uint64_t>(job, "inputs");
-  const bool began_with_0_3 = has_digest(problem, keeps_results, inputs - 1);
-  if (!began_with_0_3) require_digest(problem, keeps_results, inputs);
+  const bool began_with_0_3 = require_digest(problem, keeps_results, inputs, true) == 1;
 
   const bool came_from_format_1 = old_.declared("water");
   release_.is_0_2 = is_in_main_loop(old_) && old_.loops.front().site == kMainLoopOf_0_2;

@@ -45,7 +45,8 @@ std::optional<std::string> OldExits::find_exit(Level level, Index count, core::S
                                                LoopStack& loops, bool has_entered) {
   if (!has_entered) {
     Account& account = accounts_.at(index(level));
-    if (count < 0 || (account.unexplained -= count) < 0) return site_text(site);
+    account.unexplained -= count;
+    if (count < 0 || account.unexplained < 0) return site_text(site);
     if (count > 1 && !is_zarrs(site)) account.finished = site_text(site);
     account.is_nested |= std::ranges::any_of(
         loops.frames(), [](const LoopFrame& frame) { return frame.number > 0; });

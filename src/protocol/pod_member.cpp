@@ -297,7 +297,7 @@ void PodMember::note_end(const input::WorkerEnded& ended) {
   if (!is_running(ended.rank) || failure_) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
-  if (position) triage_.note_death(ended, *position);
+  if (position) triage_.note_death(ended, *position, orders_.standing.base);
 }
 
 // A replay's write may undo a later one of a survivor, which must then make that again.
@@ -544,6 +544,7 @@ void PodMember::change_view_if_needed() {
       return view_changer.propose({.evicted = lost, .fault = fault}, base);
     return context_.conclude(Outcome::kHalted, fault + ", and protection is off");
   }
+  view_changer.note_base(base);
   if (const std::vector<Member> suspects = term_->failure_detector.suspects(); !suspects.empty())
     view_changer.prepare_to_replace(suspects, likeliest_start(suspects));
   if (triage_.has_a_symptom()) {

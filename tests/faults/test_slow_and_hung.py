@@ -43,6 +43,23 @@ def test_a_machine_that_returns_waits_for_the_second_try(start_toiler):
     assert job.stderr.count("rank 0 toils") in (1, 2)
 
 
+@pytest.mark.long
+def test_the_machine_where_a_superstep_hung_gets_no_seat_before_the_second_try(start_toiler):
+    """The replay takes longer than the 30 s for which that machine is kept out."""
+    job = start_toiler("--shape 3 --local 3 --save-every job=100000", "mount", seconds=40)
+    assert job.finish().status == 0
+
+
+@pytest.mark.parametrize("rank", [0, 1, 2])
+def test_a_pod_of_two_machines_has_its_second_try_on_the_other(start_toiler, tmp_path, rank):
+    job = start_toiler("--shape 3 --local 3 --no-respawn", "gated mount", seconds=rank)
+    status = job.wait_for(lambda now: now["pods"] and now["pods"][0]["protected"])
+    job.signal_machine(next(machine for machine in status["machines"] if not machine["root"]))
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"])
+    (tmp_path / "go").mkdir()
+    assert job.finish().status == 0 and HANG in job.stderr
+
+
 def test_a_frozen_owner_of_an_array_on_demand_is_ended(start_toiler):
     result = start_toiler("--shape 2x3 --local 6 --spares 1", "owner").finish()
     assert (result.status, result.stdout) == (0, "4\n")

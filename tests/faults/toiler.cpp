@@ -1,4 +1,5 @@
 // toiler PLOT SECONDS FOLDER: ranks that work alone for so long, or hang.
+// For "gated mount", SECONDS is the rank.
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -49,6 +50,24 @@ void freeze_an_owner_and_read_it(polder::Job& job, const std::filesystem::path& 
   }
 }
 
+// Only on the machine that first comes here.
+void hang_on_a_dead_mount(const std::filesystem::path& folder) {
+  const std::filesystem::path own = folder / "mount" / std::to_string(getppid());
+  if (create_directory(folder / "mount")) create_directory(own);
+  if (exists(own)) pause();
+}
+
+void replay_slowly_up_to_a_dead_mount(polder::Job& job, seconds length,
+                                      const std::filesystem::path& folder) {
+  const auto total = job.state<long>("steps");
+  const polder::Index last = length / 100ms;
+  for (auto& step : job.supersteps(last + 1)) {
+    if (exists(folder / "mount")) sleep_for(100ms);
+    if (job.rank() == 2 && step.number() == last) hang_on_a_dead_mount(folder);
+    step.sum(total, 1L);
+  }
+}
+
 }  // namespace
 
 int main(int, char** words) {
@@ -62,7 +81,12 @@ int main(int, char** words) {
   const auto total = job.state<long>("total");
   if (plot == "two") toil_one_step_apart(job, length);
   if (plot == "owner") freeze_an_owner_and_read_it(job, folder);
+  if (plot == "mount") replay_slowly_up_to_a_dead_mount(job, length, folder);
   for (auto& step : job.supersteps(4)) {
+    if (plot == "gated mount" && step.number() == 2) {
+      while (!exists(folder / "go")) sleep_for(50ms);
+      if (job.rank() == length.count()) hang_on_a_dead_mount(folder);
+    }
     const bool is_due =
         plot == "every" || (step.number() == 2 && (plot == "once" || plot == "crash"));
     if (job.rank() == 0 && is_due) toil(job, length);

@@ -38,7 +38,7 @@ class SickMachine : public testing::Test {
 
   static Position after_round(std::uint64_t round) { return {{{.sent = Round{round}}, {}}}; }
   std::string die(std::uint64_t round, bool is_killed = false) {
-    triage_.note_death({.rank = Rank{4}, .killed = is_killed}, after_round(round));
+    triage_.note_death({.rank = Rank{4}, .killed = is_killed}, after_round(round), base_);
     return judge();
   }
   void follow(Symptom symptom, std::uint64_t place) {
@@ -47,6 +47,7 @@ class SickMachine : public testing::Test {
     enter(view);
   }
 
+  Save base_;
   Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(4), Time{}, heap()};
   Triage triage_{context_, Pod{1}, [this](Rank, const std::string& what) {
                    context_.conclude(Outcome::kFailed, what);
@@ -78,6 +79,24 @@ TEST_F(SickMachine, HaltsTheJobInTheEndIfItsPodCannotDoWithoutIt) {
   for (int kills = 1; kills < 5; ++kills) EXPECT_EQ(die(7, true), "m3 m4 m4");
   EXPECT_EQ(die(7, true), "");
   EXPECT_EQ(context_.verdict.value().outcome, Outcome::kHalted);
+}
+
+TEST_F(SickMachine, FailsTheJobIfItsWorkersDieAnywhereWithNoSaveBetween) {
+  enter(view_of({3, 4, 4}));
+  for (const std::uint64_t round : {9, 7, 8, 10}) EXPECT_EQ(die(round), "m3 m4 m4");
+  base_ = save_at(kJobLevel, 1);
+  for (const std::uint64_t round : {19, 17, 18, 20}) EXPECT_EQ(die(round), "m3 m4 m4");
+  EXPECT_EQ(die(16), "");
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
+}
+
+TEST_F(SickMachine, GivesUpTheSeatThatHungIfItsPodCannotDoWithoutIt) {
+  for (const auto& [before, after] :
+       {std::pair(view_of({3, 4, 4}), "m3 m3 m4"), std::pair(view_of({3, 4, 3}), "m3 m3 m4")}) {
+    enter(before);
+    triage_.note_hang(Rank{4}, after_round(7), 1h);
+    EXPECT_EQ(judge(), after);
+  }
 }
 
 TEST_F(SickMachine, HaltsTheJobIfItsDiskIsTheSecondToFailSinceAJobSave) {

@@ -38,9 +38,10 @@ void forget_casualties_before(const Save& base, PodView& view) {
   });
 }
 
-bool has_hung_since(const Save& base, const PodView& view) {
+bool has_hung_since(const Save& base, const PodView& view, const std::string& address) {
   return std::ranges::any_of(view.casualties, [&](const Casualty& one) {
-    return one.symptom == Symptom::kHang && one.place >= place_of(base.position);
+    return one.symptom == Symptom::kHang && one.place >= place_of(base.position) &&
+           (address.empty() || one.times.contains(address));
   });
 }
 

@@ -14,7 +14,8 @@ Casualty casualty_at(const PodView& view, Symptom symptom, std::uint64_t place);
 void remember(Casualty casualty, PodView& view);
 void forget_casualties_before(const Save& base, PodView& view);
 
-// Whether a rollback to `base` would repeat a superstep that has been ended as hung.
-bool has_hung_since(const Save& base, const PodView& view);
+// Whether a rollback to `base` would repeat a superstep that has been ended as hung: at that
+// address, if one is given.
+bool has_hung_since(const Save& base, const PodView& view, const std::string& address = "");
 
 }  // namespace polder

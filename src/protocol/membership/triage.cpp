@@ -18,6 +18,9 @@ std::uint32_t most_tries(Symptom symptom) {
   return symptom == Symptom::kBadDisk ? 1 : symptom == Symptom::kKill ? 5 : 2;
 }
 
+// The same at whatever places, for a crash that follows the clock or a race.
+constexpr std::uint32_t kMostDeathsBetweenSaves = 5;
+
 // An agent hears of a worker's position only at its rounds.
 std::string describe(Rank rank, const Position& last_round, std::string_view fate) {
   const std::string in_pod =
@@ -39,7 +42,8 @@ void Triage::enter_view() {
     context_.sickness = view.swap.reason;
 }
 
-void Triage::note_death(const input::WorkerEnded& ended, const Position& position) {
+void Triage::note_death(const input::WorkerEnded& ended, const Position& position,
+                        const Save& base) {
   if (finding_) return;
   // A host that shuts down signals every process, and a program may catch that and exit.
   const Symptom symptom =
@@ -52,6 +56,8 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
   if (!context_.settings.protect)
     return context_.conclude(Outcome::kHalted, what + ", and protection is off");
 
+  if (deaths_since_base_.first != ordinal(base)) deaths_since_base_ = {ordinal(base), 0};
+  deaths_since_base_.second += symptom == Symptom::kDeath;
   // Those at one place count however long it takes to get there.
   const std::uint64_t place = place_of(position);
   const std::size_t here = casualty_so_far(symptom, place).times[context_.self.address] + 1;
@@ -63,7 +69,7 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
 void Triage::note_hang(Rank rank, const Position& position, Duration length) {
   if (finding_ || is_second_try(position)) return;
   const std::string fate = fmt::format("kept the others waiting for {:.0f} s", seconds(length));
-  finding_ = {Symptom::kHang, place_of(position), describe(rank, position, fate)};
+  finding_ = {Symptom::kHang, place_of(position), describe(rank, position, fate), true, rank};
 }
 
 bool Triage::is_second_try(const Position& position) const {
@@ -92,8 +98,14 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
                   .casualty = std::move(casualty),
                   .fault = fmt::format("{} is sick: {}", context_.self.name, what)};
   }
-  if (!is_the_jobs && times < most_tries(symptom))
-    return Change{.casualty = std::move(casualty), .fault = what};
+  const bool is_stuck =
+      symptom == Symptom::kDeath && deaths_since_base_.second >= kMostDeathsBetweenSaves;
+  if (!is_the_jobs && !is_stuck && times < most_tries(symptom)) {
+    Change retry{.casualty = std::move(casualty), .fault = what};
+    if (symptom == Symptom::kHang)
+      retry.hung_seat = context_.seating.seats(pod_).offset(context_.seating.seat_of(rank));
+    return retry;
+  }
   give_up();
   return std::nullopt;
 }

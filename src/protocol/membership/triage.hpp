@@ -17,7 +17,7 @@ class Triage {
       : context_(context), pod_(pod), fail_(std::move(fail)) {}
 
   void enter_view();
-  void note_death(const input::WorkerEnded& ended, const Position& position);
+  void note_death(const input::WorkerEnded& ended, const Position& position, const Save& base);
   void note_hang(Rank rank, const Position& position, Duration length);
   // A worker was ended as hung there, so the superstep may now take as long as it likes.
   bool is_second_try(const Position& position) const;
@@ -33,7 +33,7 @@ class Triage {
     std::uint64_t place = 0;
     std::string what;
     bool condemns = true;  // this machine
-    Rank rank{};           // that has died
+    Rank rank{};           // that has died or hung
   };
 
   Casualty casualty_so_far(Symptom symptom, std::uint64_t place) const;
@@ -45,6 +45,7 @@ class Triage {
   Fail fail_;
   std::optional<Finding> finding_;  // the first of this view
   std::map<Symptom, std::vector<Time>> deaths_;
+  std::pair<std::uint64_t, std::uint32_t> deaths_since_base_;  // after its ordinal
   ConditionTimer searching_;
 };
 

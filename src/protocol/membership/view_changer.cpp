@@ -59,6 +59,16 @@ std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<M
   return member;
 }
 
+// Its machine takes another seat if it would have none left.
+void move_elsewhere(std::size_t seat, std::vector<Member>& seats) {
+  const auto other = std::find_if(seats.rbegin(), seats.rend(), [&](const Member& member) {
+    return member.domain != seats[seat].domain;
+  });
+  if (other == seats.rend()) return;
+  const Member former = std::exchange(seats[seat], *other);
+  if (!includes(seats, former.id)) *other = former;
+}
+
 }  // namespace
 
 PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,
@@ -87,6 +97,7 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
   for (std::size_t seat = next.seats.size(); seat-- > 0 && !spares.empty();) {
     if (std::ranges::count(next.seats, next.seats[seat].id, &Member::id) > 1) fill(seat, {});
   }
+  if (change.hung_seat) move_elsewhere(*change.hung_seat, next.seats);
   return next;
 }
 
@@ -150,8 +161,9 @@ std::vector<Spare> ViewChanger::live_spares() const {
   std::vector<Spare> live;
   for (const Member& spare : candidates_.value_or(std::vector<Member>{})) {
     if (context_.post.heard_within(spare.id, kRollCall) && !context_.roster->pod_of(spare.id)) {
-      live.push_back(
-          {spare, context_.now - first_listed_.at(spare.id), context_.post.is_kept_out(spare.id)});
+      const bool is_kept_out = context_.post.is_kept_out(spare.id) ||
+                               has_hung_since(base_, context_.roster->view(pod_), spare.address);
+      live.push_back({spare, context_.now - first_listed_.at(spare.id), is_kept_out});
     }
   }
   return live;

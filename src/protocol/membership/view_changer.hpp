@@ -13,9 +13,10 @@ struct Change {
   std::vector<Member> evicted;
   std::optional<Member> drained;
   std::optional<Casualty> casualty;
-  std::string fault;          // empty if the change is planned
-  std::optional<Swap> swap;   // if `drained` goes only for its slowness
-  bool wants_faster = false;  // and that is of its processor
+  std::string fault;                     // empty if the change is planned
+  std::optional<Swap> swap;              // if `drained` goes only for its slowness
+  bool wants_faster = false;             // and that is of its processor
+  std::optional<std::size_t> hung_seat;  // whose machine stays, since the pod cannot do without it
 };
 
 struct Spare {
@@ -38,6 +39,7 @@ class ViewChanger {
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
   void receive(const input::StoreListed& listing);
+  void note_base(const Save& base) { base_ = base; }
   bool is_search_settled() const;
   void note_answer() { listing_.release(); }  // to a proposal, whose spare may have been taken
   // Has spares fetch what they would start from. Call it on every turn.
@@ -71,6 +73,7 @@ class ViewChanger {
 
   Context& context_;
   Pod pod_;
+  Save base_;
   std::string prefix_;  // of the spares that it lists: those whose ids begin like this machine's
   std::optional<std::vector<Member>> candidates_;
   std::map<MachineId, Time> first_listed_;  // of the candidates

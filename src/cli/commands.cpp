@@ -139,7 +139,10 @@ int stop_job(const fs::path& directory) {
       std::ranges::all_of(job.machines, is_here)) {
     ::kill(*runner, SIGUSR1);
   }
-  if (std::ranges::any_of(job.machines, &MachineStatus::out_of_reach) && !job.ending)
+  const auto is_still_called = [](const MachineStatus& one) {
+    return one.out_of_reach && is_in_use(one.directory);
+  };
+  if (std::ranges::any_of(job.machines, is_still_called) && !job.ending)
     terminal().say("the job's hosts are out of reach. They get the stop if they answer again");
   while (DirectoryLock::is_held(directory)) pause_briefly();
   if (job.state == JobState::kUnknown && !job.ending) job = require_job(directory);

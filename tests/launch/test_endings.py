@@ -19,12 +19,16 @@ def host_letters():
 
 
 @pytest.fixture
-def launch(lab, start_job, ticker):
+def ssh(lab):
+    return Ssh(lab)
+
+
+@pytest.fixture
+def launch(lab, ssh, start_job, ticker):
     (lab.work / "hosts").write_text("a\nb\nc\n")
-    ssh = Ssh(lab).command
 
     def start(*options, login=""):
-        words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", f"{login} {ssh}"]
+        words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", f"{login} {ssh.command}"]
         return start_job(words, *ticker.command, directory=lab.work / "job", prefix=lab.on(HEAD))
 
     return start
@@ -68,6 +72,52 @@ def test_a_job_that_is_out_of_sight_is_left_running(lab, launch, ticker):
     ticker.release()
     wait_until(lambda: not job.processes(), "the job's end")
     assert job.stdout.split() == ticker.LINES
+
+
+def begin_outage(lab, launch):
+    job = launch("--cut-off-after", "8", "--resume-attempts", "100")
+    job.wait_for_superstep(2)
+    lab.run(HEAD, "ip", "rule", "add", *BLOCKED)
+    for host in "abc":
+        signal_relay(lab, host, "KILL")
+    return job
+
+
+def end_outage_after_a_failed_attempt(lab, job):
+    wait_until(lambda: "cannot start without" in job.stderr, "an attempt to fail")
+    lab.run(HEAD, "ip", "rule", "del", *BLOCKED)
+
+
+def test_an_automatic_resume_outlasts_an_outage_and_ends_its_own_run(lab, launch, ticker):
+    job = begin_outage(lab, launch)
+    end_outage_after_a_failed_attempt(lab, job)
+    job.wait_for_superstep(2)
+    assert ticker.finish(job) == ticker.LINES
+
+
+def test_it_leaves_a_job_that_was_stopped_on_a_host_meanwhile(lab, launch):
+    job = begin_outage(lab, launch)
+    lab.run("a", program("polder"), "stop", "--dir", "job/disk0")
+    end_outage_after_a_failed_attempt(lab, job)
+    result = job.finish()
+    assert result.status == 75 and "asked to stop" in result.stderr.splitlines()[-1]
+
+
+def test_a_launching_machine_that_has_restarted_claims_no_halt(lab, launch):
+    job = launch()
+    job.wait_for_superstep(2)
+    job.kill()
+    assert job.status()["state"] == "unknown"
+    assert run(*lab.on(HEAD), program("polder"), "stop", "--dir", "job").status == 69
+
+
+def test_no_hub_takes_localhost_for_itself(lab, ssh, launch, ticker):
+    ssh.serve(HEAD)
+    (lab.work / "hosts").write_text("a\nb\nc\nlocalhost\n")
+    job = launch("--logins", "2", "--spares", "1")
+    job.wait_for(lambda now: len(now["machines"]) == 4 or "in use" in job.stderr)
+    assert ticker.finish(job) == ticker.LINES
+    assert "in use" not in job.stderr and (job.directory / "disk0").exists()
 
 
 def test_a_job_does_not_need_room_on_the_launchers_disk(lab, launch, ticker):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "agent/agent.hpp"
 #include "agent/disk/lock.hpp"
@@ -145,13 +146,17 @@ decltype(Settings::first_run) last_run(const std::filesystem::path& directory) {
   return std::nullopt;
 }
 
+constexpr Duration kFirstPause = std::chrono::seconds(1);
+
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) settings.own_job = name_new_job(options);
   const auto run = [&] {
     return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
   };
+  Duration pause = kFirstPause;
   for (unsigned attempts = options.resume_attempts;; --attempts) {
+    const Time called = Time::clock::now();
     settings.resumes_by_itself = attempts > 0;
     Ending ending = checking_output(options.directory, [&] {
                       return remote::with_late_lines(options, run);
@@ -163,6 +168,11 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
       ++attempts;
       continue;
     }
+    // Hosts that refuse at once must not use up the attempts while they boot.
+    pause = ending.may_pass ? std::min(2 * pause, settings.cut_off) : kFirstPause;
+    while (ending.may_pass && attempts > 0 && !signals().ask_to_end() &&
+           Time::clock::now() < called + pause)
+      std::this_thread::sleep_for(kFirstPause / 10);
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return ending;

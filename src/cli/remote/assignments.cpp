@@ -85,7 +85,8 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .working_directory = fs::current_path(),
               .scratch = fs::absolute(scratch_of(options)),
               .key = new_key(options.directory / kKeyFile),
-              .run = new_run_name()} {
+              .run = new_run_name(),
+              .earlier_runs = fleet.earlier_runs} {
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.former_owner = saved_.former_owner;

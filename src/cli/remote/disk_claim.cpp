@@ -86,8 +86,8 @@ bool try_take(const fs::path& folder, const Claimant& claimant) {
     if (owner_of(folder) != claimant.owner) return false;
   }
   const fs::path claims = folder / kClaims;
-  const auto is_of_this_run = [&] { return fs::exists(claims / (kRunPrefix + claimant.run)); };
-  if (!await_exit([&] { return !DirectoryLock::is_held(folder) || is_of_this_run(); })) {
+  if (!await_exit(
+          [&] { return !DirectoryLock::is_held(folder) || was_taken_by(folder, claimant.run); })) {
     throw UsageError(fmt::format(
         "an earlier run of this job is still alive there. End it with `polder stop --dir {}` on "
         "that host",
@@ -147,6 +147,10 @@ std::vector<fs::path> all_disks(const fs::path& scratch) {
   std::vector<fs::path> disks;
   for (const auto& [number, path] : numbered) disks.push_back(path);
   return disks;
+}
+
+bool was_taken_by(const fs::path& disk, const std::string& run) {
+  return fs::exists(disk / kClaims / (kRunPrefix + run));
 }
 
 std::string owner_of(const fs::path& disk) {

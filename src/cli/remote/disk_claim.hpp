@@ -46,6 +46,8 @@ std::filesystem::path directory_named(const std::string& owner,
 // But for those of other users.
 std::vector<std::filesystem::path> all_disks(const std::filesystem::path& scratch);
 
+bool was_taken_by(const std::filesystem::path& disk, const std::string& run);
+
 // Empty if it has none.
 std::string owner_of(const std::filesystem::path& disk);
 

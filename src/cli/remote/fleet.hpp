@@ -22,7 +22,8 @@ struct Fleet {
   unsigned machines = 0;  // without spares
   bool is_lone = false;
   bool uses_slurm = false;
-  bool has_save = false;  // so a run can begin with the hosts that answer
+  bool has_save = false;                  // so a run can begin with the hosts that answer
+  std::vector<std::string> earlier_runs;  // of this launcher, as in Order
 };
 
 // These throw UsageError.

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "cli/remote/slurm.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::remote {
 namespace {
@@ -45,8 +46,10 @@ Route LaunchTree::through(std::size_t hub, std::size_t host) const {
 std::vector<Route> LaunchTree::routes_to(const std::string& host) const {
   const std::size_t place = places_.at(host);
   const std::size_t first = place - place % block_size_;
-  const std::size_t hubs =
-      block_size_ > 1 ? std::min({kHubsOfBlock, block_size_, hosts_.size() - first}) : 0;
+  // A hub would take `localhost` for itself.
+  const std::size_t hubs = block_size_ > 1 && !is_loopback(host)
+                               ? std::min({kHubsOfBlock, block_size_, hosts_.size() - first})
+                               : 0;
   std::vector<Route> routes;
   for (std::size_t hub = first; hub < first + hubs; ++hub) routes.push_back(through(hub, place));
   const bool shares_login = place < first + hubs || (agents_[place] > 1 && !uses_slurm_);

@@ -259,10 +259,12 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
       (has_founders || Time::clock::now() < began_ + settings_.cut_off + kFoundingTime);
   if (fleet_.has_save ? may_resume : has_founders && machines_.size() - lost >= fleet_.machines)
     return std::nullopt;
-  return Ending{Outcome::kRefused,
-                fmt::format("the job cannot start without {}. Mend that or leave it out, or keep "
-                            "some hosts in reserve with --spares",
-                            fmt::join(hosts, ", "))};
+  Ending refusal{Outcome::kRefused,
+                 fmt::format("the job cannot start without {}. Mend that or leave it out, or keep "
+                             "some hosts in reserve with --spares",
+                             fmt::join(hosts, ", "))};
+  refusal.may_pass = settings_.first_run.has_value();  // these hosts have run the job
+  return refusal;
 }
 
 // A report that has stopped coming tells nothing of the present, not even that no run has begun.
@@ -382,6 +384,7 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
 }
 
 Ending RemoteRun::run() {
+  fleet_.earlier_runs.push_back(assignments_.run());
   for (std::size_t slot = 0; slot < fleet_.slots.size(); ++slot)
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", slot)});
   for (JobStatus job;; job = look(kLookGap)) {

@@ -2,10 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+#include <thread>
+
 #include "agent/disk/folder.hpp"
 #include "cli/remote/disk_claim.hpp"
+#include "cli/status/machine_status.hpp"
 #include "model/errors.hpp"
 #include "os/files/line_sink.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::remote {
 
@@ -17,6 +22,28 @@ void require_saved_file(const Order& order) {
         "it does not see the save that the job made on one host. Resume it there, or with a --dir "
         "that all hosts share and no --scratch, or pass --start-over");
   }
+}
+
+std::optional<std::string> end_earlier_runs(const Order& order) {
+  std::optional<std::string> stop;
+  if (order.earlier_runs.empty()) return stop;
+  for (const fs::path& disk : disks_of(order.scratch, order.owner)) {
+    std::optional<MachineStatus> agent = read_machine_status(disk);
+    if (!agent || std::ranges::none_of(order.earlier_runs, std::bind_front(was_taken_by, disk)))
+      continue;
+    const AgentReport report = agent->report;
+    if (report.status.pod && report.ending && report.ending->was_asked)
+      stop = format_report(report);
+    if (!agent->present || report.host != host_name()) continue;
+    ::kill(report.pid, SIGUSR2);
+    for (const Time limit = Time::clock::now() + kLastWords;
+         agent && agent->report.pid == report.pid && has_lines_to_note(*agent) &&
+         Time::clock::now() < limit;
+         agent = read_machine_status(disk))
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    ::killpg(report.pid, SIGKILL);
+  }
+  return stop;
 }
 
 fs::path claim_disk_for(const Order& order) {

@@ -10,6 +10,10 @@ namespace polder::remote {
 // Throws UsageError if the host would begin a saved job anew.
 void require_saved_file(const Order& order);
 
+// Ends this host's agents of the runs that the order replaces. If the user has stopped such a run
+// meanwhile, returns the report that says so.
+std::optional<std::string> end_earlier_runs(const Order& order);
+
 std::filesystem::path claim_disk_for(const Order& order);
 
 // The user may have meant to resume one of them. The line is no reason to give up the run.

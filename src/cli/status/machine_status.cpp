@@ -50,12 +50,16 @@ std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
   const bool is_over = report->left || state == ProcessState::kDying;
   const Duration silence = silence_of(*report);
   const bool present = is_held && !is_over && silence < kAbsentSilence;
+  std::error_code missing;
+  const bool is_out_of_reach =
+      !is_over && !present &&
+      (is_held || (!report->remote_host.empty() && fs::exists(directory / kBookmarkFile, missing)));
   return MachineStatus{.directory = fs::absolute(directory).lexically_normal(),
                        .report = std::move(*report),
                        .present = present,
                        .paused = present && (is_stopped || silence > kPausedSilence),
                        .exiting = is_held && is_over && !is_stopped,
-                       .out_of_reach = is_held && !is_over && !present};
+                       .out_of_reach = is_out_of_reach};
 }
 
 bool is_in_use(const fs::path& directory) {

@@ -5,13 +5,16 @@
 
 namespace polder {
 
+// A stand-in removes this only once it has heard of its agent's end.
+inline constexpr const char* kBookmarkFile = "bookmark";
+
 struct MachineStatus {
   std::filesystem::path directory;
   AgentReport report;
   bool present = false;       // its agent exists, and has not left
   bool paused = false;        // by a signal
   bool exiting = false;       // it has left or was killed, but may still write to its disk
-  bool out_of_reach = false;  // its stand-in has not heard of it for long
+  bool out_of_reach = false;  // its stand-in has not heard of it for long, or has gone before it
   bool live = false;          // present, and neither evicted nor a spare that stays paused
 };
 

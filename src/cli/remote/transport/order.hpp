@@ -29,6 +29,7 @@ struct Order {
   std::string saved_file;  // within `scratch`: a host that lacks it would begin the job anew
   std::string key;
   std::string run;
+  std::vector<std::string> earlier_runs;  // whose place it takes, as an automatic resume
   std::uint64_t workers_on_host = 0;
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
@@ -50,9 +51,9 @@ struct Order {
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, founders, program, environment, working_directory, scratch, owner,
-                saved_file, key, run, workers_on_host, collect, marker, host, launched_job,
-                launched_run, new_job, job, discarded, command, former_owner, resume_from,
-                circumstances, only_surveys, disk, offsets)
+                saved_file, key, run, earlier_runs, workers_on_host, collect, marker, host,
+                launched_job, launched_run, new_job, job, discarded, command, former_owner,
+                resume_from, circumstances, only_surveys, disk, offsets)
 };
 
 }  // namespace polder::remote

@@ -226,6 +226,10 @@ void Relay::take_leave() {
 void Relay::run() {
   if (order_.only_surveys) return wire_.send(survey_scratch(order_.scratch));
   become_sole_relay(order_);
+  if (const auto stop = order_.disk.empty() ? end_earlier_runs(order_) : std::nullopt) {
+    wire_.send(News(Report{*stop}));
+    return wire_.send(News(Ended{}));
+  }
   order_.disk.empty() ? start_agent() : find_agent();
   results_.start(disk_, agent_ != 0);
   while (agent_is_alive() && !wire_.is_closed()) {

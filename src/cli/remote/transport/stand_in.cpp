@@ -11,6 +11,7 @@
 #include "cli/remote/lines/stand_in_lines.hpp"
 #include "cli/remote/results/stand_in_results.hpp"
 #include "cli/remote/transport/call.hpp"
+#include "cli/status/machine_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
@@ -34,8 +35,6 @@ constexpr Duration kCallSilence = 60s;
 constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
 constexpr Duration kLoginTime = 5s;  // for a call that begins after a kill
-
-constexpr const char* kBookmarkFile = "bookmark";
 
 // How far a stand-in has got, for its successor. It is written in place, and never gets shorter.
 struct Bookmark {
@@ -233,6 +232,8 @@ StandInExit StandIn::run() {
   if (!complaint_.empty() && !is_dismissed()) {
     terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));
   }
+  std::error_code read_only;
+  if (has_ended_) fs::remove(directory_ / kBookmarkFile, read_only);
   if (!has_reported_) return StandInExit::kNotStarted;
   if (!has_ended_ || !complaint_.empty()) return StandInExit::kIncomplete;
   if (has_left_files_) return StandInExit::kFilesLeft;

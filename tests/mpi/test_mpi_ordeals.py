@@ -91,6 +91,10 @@ class Ordeal:
         self.home.rename(self.folder / "old")
         self.stage()
 
+    def disk_without_yesterday(self):
+        (self.home / "yesterday").mkdir()
+        self.other_disk()
+
     def copied_folder(self):
         self.stop()
         shutil.copytree(self.home.rename(self.folder / "old"), self.home)
@@ -118,6 +122,10 @@ def ordeal(start_job, tmp_path, ordeals):
         ("shortens_a_removed_file", "stop_and_replay", "4"),
         ("maps_a_delivery", "delivery", "....BBBB ....BBBB"),
         ("rotates_anothers_log", "copied_folder", "headtail"),
+        ("builds_on_a_command", "other_disk", "headtail"),
+        ("builds_on_a_link", "other_disk", "headtail"),
+        ("finds_its_folder_made", "disk_without_yesterday", "written"),
+        ("merges_its_parts", "other_disk", "3 abc"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
         ("replaces_restart", "replay", "new"),
@@ -303,6 +311,14 @@ def test_nor_in_a_resume(ordeal):
     ordeal.replay()
     assert "what was log, but a command may have" in ordeal.finish().stderr
     assert (ordeal.home / "log").read_text() == "new"
+
+
+@pytest.mark.xfail(strict=True, reason="mpi-moved-rank-lists-and-merges-only-its-newest-files")
+def test_a_command_misses_no_large_file(ordeal):
+    ordeal.case = "merges_large_parts"
+    ordeal.other_disk()
+    result = ordeal.finish()
+    assert "part1" in (result.stderr if result.status else result.stdout)
 
 
 def test_a_mapping_does_not_keep_a_script_from_running(ordeal):

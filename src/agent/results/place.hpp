@@ -10,7 +10,7 @@
 namespace polder::results {
 
 struct Place {
-  std::uint64_t run = 0;
+  std::uint64_t run = 0;  // 0 for a copy that a rank has brought from another disk
   // The writer's pod. If the write was not heard, each pod that was at work in the folder.
   std::map<Pod, ViewNumber> views;
   // From the job inward: the boundaries that it had passed, then the writer's group at the next

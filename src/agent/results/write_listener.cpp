@@ -128,14 +128,15 @@ WriteListener::Worker* WriteListener::worker_of(std::size_t start) {
   return found != workers_.end() && found->second.start == start ? &found->second : nullptr;
 }
 
-void WriteListener::hear(const Page& page, const std::string& path) {
+void WriteListener::hear(const Header& header, const std::string& path) {
+  const Page& page = header.page;
   Worker* const worker = worker_of(page.start);
   if (path.empty()) {
     if (worker) worker->awaited_seal = page.seals_asked;
   } else if (path == books_in(folder_)) {
     stay_.has_removed_books = true;
   } else {
-    const Notice notice{place_of(page)};
+    const Notice notice{header.is_copy ? Place() : place_of(page)};
     if (lies_in(path, folder_)) heard_.add(path, notice);
     if (worker) worker->unsealed.add(path, notice);
   }
@@ -152,7 +153,7 @@ void WriteListener::read_pipe() {
     std::memcpy(&header, rest.data(), sizeof header);
     if (rest.size() - sizeof header < header.path_bytes) break;
     const std::string path(rest.substr(sizeof header, header.path_bytes));
-    if (header.page.start < starts_.size()) hear(header.page, path);
+    if (header.page.start < starts_.size()) hear(header, path);
     rest.remove_prefix(sizeof header + path.size());
   }
   unread_.erase(0, unread_.size() - rest.size());

@@ -49,7 +49,7 @@ class WriteListener {
   void follow_workers();
   void extend_visit();
   void read_pipe();
-  void hear(const write_notice::Page& page, const std::string& path);
+  void hear(const write_notice::Header& header, const std::string& path);
   Worker* worker_of(std::size_t start);
   bool seal_for_a_worker();
   void seal_in_spare_time(Batch& batch);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <ranges>
 
 #include "image/files/command.hpp"
@@ -60,11 +59,7 @@ void Batch::read_earlier_notes(Notebook& book) {
 }
 
 Stamp Batch::stamp_of(const Change& change) const {
-  if (!books_.are_kept()) return {};
-  const Place& place = place_of(change.path);
-  const auto within = std::filesystem::path(place.path).lexically_relative(place.book->folder());
-  return {books_.author().run, books_.author().now(), place.book->identity(),
-          static_cast<int>(std::ranges::distance(within)), short_digest(within.string())};
+  return books_.are_kept() ? books_.stamp_for(place_of(change.path)) : Stamp();
 }
 
 bool Batch::was_begun(const Change& change) const {

@@ -6,6 +6,7 @@
 
 #include "image/files/command.hpp"
 #include "image/files/doubt.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
 
 namespace polder::image {
@@ -192,8 +193,25 @@ std::string ChangeMaker::ticket() {
   return books_.open(books_.real_path_of({kCommand})).book->file(name_of_ticket(books_.author()));
 }
 
+std::set<std::string> ChangeMaker::names_made_by(const Change& change) {
+  if (change.kind == kCommand && books_.are_kept()) return names_on_ticket(ticket());
+  if (change.kind == kLink || change.kind == kSymlink) return {real_path(change.path, false)};
+  return {};
+}
+
+// `--collect` takes all that a rollback or a resume goes back over to be written again.
+void ChangeMaker::tell_again(const Change& change) {
+  std::set<std::string> names = names_made_by(change);
+  std::erase_if(names,
+                [](const std::string& name) { return S_ISDIR(status_of(name, false).mode); });
+  if (change.kind == kRename) names.insert(change.text);
+  if (change.is_of_content() || change.kind == kCreateNew) names.insert(change.path);
+  for (const std::string& name : names) write_notice::tell_of_name(AT_FDCWD, name.c_str());
+}
+
 Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
   find_names(changes);
+  if (changes.front().kind == kCommand) written_.bring_copies();
   Batch batch(books_, undo_, changes);
   batch.require_no_later_batch(is_replaying);
   Receipt receipt(changes.size());
@@ -205,6 +223,7 @@ Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
     Outcome& outcome = receipt[number] = {.stamp = batch.stamp_of(change)};
     if (const Receipt* const earlier = batch.earlier_receipt(change)) {
       outcome = earlier->at(number);
+      if (outcome.result >= 0) tell_again(change);
     } else if (change.kind == kCommand && is_replaying &&
                ((batch.was_begun(change) && !stat_unseen(ticket())) ||
                 change.number != outcome.stamp.notebook)) {
@@ -268,6 +287,7 @@ void ChangeMaker::replay(std::span<const Change> changes, const Receipt& receipt
     if (first.result < 0) continue;
     const auto [known, is_first] = is_here.try_emplace(change.path);
     if (is_first) known->second = books_.has_had(books_.real_path_of(change), first.stamp);
+    if (known->second && is_first) tell_again(change);
     if (known->second) continue;
     if (change.kind == kCommand) refuse_command(change, "has run on a disk that this host lacks");
     Change& again = missing.emplace_back(change);

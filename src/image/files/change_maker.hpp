@@ -28,6 +28,7 @@ class ChangeMaker {
   Receipt make(std::span<Change> changes, bool is_replaying);
   void replay(std::span<const Change> changes, const Receipt& receipt);
   void require_none_lost();
+  std::set<std::string> names_made_by(const Change& change);  // real paths, if it writes no content
 
   POLDER_FIELDS(lost_)
 
@@ -36,6 +37,7 @@ class ChangeMaker {
   long make_one(const Change& change);
   long make_in_doubt(const Change& change, std::uint64_t start, const Batch& batch);
   void make_again(std::span<const Change> changes, const Receipt& receipt);
+  void tell_again(const Change& change);
   void find_names(std::span<Change> changes);
   std::string ticket();
   Descriptor open_for(const Change& change);

@@ -10,15 +10,20 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
+#include <sstream>
 
 #include "os/files/files.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
 
 namespace polder::image {
 namespace {
 
-// A ticket has this while its command runs, and then the status after it.
+// A ticket has this while its command runs, and then the status after it. Zeros fill up that
+// head, and the list of os/ipc/write_notice.hpp follows.
 constexpr std::string_view kBegun = " ";
+constexpr std::size_t kHeadBytes = 16;
 constexpr int kAnswerDescriptor = 3;
 constexpr std::size_t kPipeBytes = 1 << 16;
 
@@ -123,6 +128,13 @@ std::string name_of_ticket(const Author& author) {
                      author.now().of_pod, author.rank);
 }
 
+std::set<std::string> names_on_ticket(const std::string& ticket) {
+  std::istringstream list(read_at(open_unseen(ticket), kHeadBytes, status_unseen(ticket).size));
+  std::set<std::string> names;
+  for (std::string name; std::getline(list, name, '\0');) names.insert(name);
+  return names;
+}
+
 long run_command(const Change& command) {
   return status_at_end_of(spawn(shell_for(command.path, command.text)));
 }
@@ -143,9 +155,12 @@ int mind_command(const std::string& ticket, const std::string& folder, const std
   ::fcntl(answer.get(), F_SETFD, FD_CLOEXEC);
   Descriptor file = open_unseen(ticket, O_RDWR | O_DSYNC);
   ::flock(file.get(), LOCK_EX);
-  if (const std::string earlier = read_at(file, 0, kPipeBytes); !earlier.empty())
-    return ::write(answer.get(), earlier.data(), earlier.size()) < 0 ? 1 : 0;
-  checked(write_at(file, 0, kBegun), "cannot write " + ticket);
+  if (const std::string earlier = read_at(file, 0, kHeadBytes); !earlier.empty())
+    return ::write(answer.get(), earlier.data(), std::strlen(earlier.c_str())) < 0 ? 1 : 0;
+  std::string head(kBegun);
+  head.resize(kHeadBytes);
+  checked(write_at(file, 0, head), "cannot write " + ticket);
+  ::setenv(write_notice::kListVariable, ticket.c_str(), 1);
 
   Family family(folder, line);
   const std::string result = fmt::format("{}{}", kBegun, family.await_shell());

@@ -12,6 +12,9 @@ namespace polder::image {
 inline constexpr const char* kMinderOption = "--mind-command";
 
 // In the notebook of commands, for this rank's present batch.
+// The real paths of what that command's processes have written or made so far.
+std::set<std::string> names_on_ticket(const std::string& ticket);
+
 std::string name_of_ticket(const Author& author);
 
 // The command's status, or none if it was begun and cut short. An empty file is a fresh ticket.

@@ -102,13 +102,16 @@ void FileSystem::require_none_held() const {
 std::string FileSystem::list_folder(const std::string& path) {
   require_none_held();
   return look_at(path, SYS_getdents64, [&] {
-    std::string listing;
+    std::map<std::string, unsigned char> types;
+    for (const std::string& name : written_.away_from(path)) types[name] = DT_REG;
     dirent** entries = nullptr;
-    const int count = ::scandir(path.c_str(), &entries, nullptr, ::alphasort);
+    const int count = ::scandir(path.c_str(), &entries, nullptr, nullptr);
     for (dirent* const found : std::span(entries, std::max(count, 0))) {
-      const std::string name = found->d_name;
-      const unsigned char type = found->d_type;
+      types[found->d_name] = found->d_type;
       std::free(found);
+    }
+    std::string listing;
+    for (const auto& [name, type] : types) {
       if (name.starts_with(kUndoPrefix)) continue;
       dirent entry{.d_ino = nodes_.number_at(fmt::format("{}/{}", path, name), false),
                    .d_type = type};
@@ -316,6 +319,22 @@ void FileSystem::take_in_nameless() {
   }
 }
 
+void FileSystem::adopt_made_names() {
+  const std::set<std::string> names = std::exchange(made_names_, {});
+  if (!books_.are_kept()) return;
+  const auto look = [&] { return books_.open_home(), find_at(names, books_); };
+  for (const Finding& finding : log_.get(ObservedLog::Topic::kFindings, look))
+    written_.adopt(finding);
+}
+
+void FileSystem::look_after_command() {
+  take_in_nameless();
+  for (const std::string& path :
+       log_.get(ObservedLog::Topic::kVanished, [&] { return written_.find_vanished(); }))
+    written_.forget(path);
+  adopt_made_names();
+}
+
 bool FileSystem::is_replaced(FileNode& file) {
   return file.is_read && nodes_.has_stand_in(file) && !reader_.is_as_read(file, has_changed(file));
 }
@@ -350,6 +369,7 @@ long FileSystem::await(const Change& change) {
     // A save of release 0.4.0 may have come between the renaming and this.
     if (change.kind == kRename && *awaited_result_ >= 0)
       nodes_.note_renaming(change.path, change.text);
+    if (change.kind == kLink || change.kind == kSymlink) adopt_made_names();
     return *std::exchange(awaited_result_, std::nullopt);
   }
   require_none_held();
@@ -357,6 +377,11 @@ long FileSystem::await(const Change& change) {
   if (change.kind == kRename) prepare_loss_of_name(change.text, change.path);
   if (const long failure = foresee_failure(change); failure < 0) {
     nodes_.note_staying();
+    if (change.kind == kMakeFolder && !written_.has_folder(change.path) &&
+        S_ISDIR(type_of_entry(change.path))) {
+      made_names_ = {real_path(change.path)};
+      adopt_made_names();
+    }
     return failure;
   }
   held_.push_back(change);
@@ -398,6 +423,7 @@ Receipt FileSystem::release(std::optional<Receipt> earlier, bool is_replaying) {
   if (earlier) maker_.replay(changes, *earlier);
   Receipt receipt = earlier ? *earlier : maker_.make(changes, is_replaying);
   if (!changes.back().is_of_content()) awaited_result_ = receipt.back().result;
+  if (receipt.back().result >= 0) made_names_ = maker_.names_made_by(changes.back());
   nodes_.note_made(changes, receipt);
   for (const std::string& path : std::exchange(closed_, {})) written_.note_closed(path);
   return receipt;

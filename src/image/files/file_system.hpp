@@ -40,6 +40,7 @@ class FileSystem {
   // The entries of a folder, in order of name, as getdents64 gives them.
   std::string list_folder(const std::string& path);
   long await(const Change& change);  // any but one of a file's content
+  void look_after_command();
   bool has_result() const {
     return awaited_result_.has_value();
   }  // for the call that is made again
@@ -55,7 +56,6 @@ class FileSystem {
   bool follow(FileNode& file);  // gives it its present path. False if it has none
   void note_closed(const FileNode& file);
   bool is_replaced(FileNode& file);  // while no process held it. This is not observed
-  void take_in_nameless();           // after a command
 
   bool holds_changes() const { return !held_.empty(); }
   void end_superstep();  // before its observed values are closed
@@ -70,7 +70,7 @@ class FileSystem {
   // A save comes after a release, so nothing is held.
   POLDER_FIELDS(written_, maker_, awaited_result_)
   void fields_since_0_4(auto& archive) {
-    archive(nodes_, reader_, snapshots_);
+    archive(nodes_, reader_, snapshots_, made_names_);
     written_.fields_since_0_4(archive);
   }
 
@@ -80,6 +80,8 @@ class FileSystem {
   bool begin_holding(FileNode& file);
   void copy_into_image(FileNode& file, const FileStatus& status);
   void prepare_loss_of_name(const std::string& path, const std::string& successor);
+  void take_in_nameless();
+  void adopt_made_names();
   long foresee_failure(const Change& change);
 
   ObservedLog& log_;
@@ -97,6 +99,7 @@ class FileSystem {
   std::set<std::uint64_t> held_numbers_;         // that the disk gives for any path of those
   std::vector<std::string> closed_;
   std::optional<std::int64_t> awaited_result_;
+  std::set<std::string> made_names_;  // by the call that has that result
   bool has_finished_ = false;
 };
 

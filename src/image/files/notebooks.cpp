@@ -296,6 +296,12 @@ bool Notebooks::is_gone(std::uint64_t identity, NotebookSet witnesses) {
          });
 }
 
+Stamp Notebooks::stamp_for(const Place& place) const {
+  const auto within = std::filesystem::path(place.path).lexically_relative(place.book->folder());
+  return {author_.run, author_.now(), place.book->identity(),
+          static_cast<int>(std::ranges::distance(within)), short_digest(within.string())};
+}
+
 bool Notebooks::has_had(const std::string& real_path, const Stamp& stamp) {
   if (!are_kept() || has_ended_before_) return true;
   const Place place = find(real_path);

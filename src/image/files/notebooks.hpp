@@ -50,6 +50,7 @@ class Notebooks {
   std::shared_ptr<Notebook> home() { return notebook_in(home_); }  // if it is there yet
   NotebookSet reachable();
 
+  Stamp stamp_for(const Place& place) const;  // which has a notebook
   // Whether this disk has had the change to this path that got the stamp.
   bool has_had(const std::string& real_path, const Stamp& stamp);
   bool is_newer_than_notes(const std::string& path);  // as all that the job has written is

@@ -16,7 +16,6 @@ constexpr std::size_t kLeastRepeatedBytes = 512;
 constexpr std::size_t kMostRepeatedBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostSeen = 1 << 15;
 
-constexpr std::uint64_t kMostBytesOfBeginning = std::uint64_t{64} << 20;
 constexpr std::size_t kMostExcerpts = 1024;
 
 [[noreturn]] void refuse_changed(const std::string& path) {
@@ -24,10 +23,6 @@ constexpr std::size_t kMostExcerpts = 1024;
       "{} has changed since the program read it, or is not on this machine, and a worker that "
       "starts again needs the same bytes. Put the file back, and resume",
       path));
-}
-
-Digest digest_of_beginning(const Descriptor& file, std::uint64_t size) {
-  return digest_of(bytes_in(read_at(file, 0, std::min(size, kMostBytesOfBeginning))));
 }
 
 struct Reading {

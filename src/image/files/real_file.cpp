@@ -102,6 +102,11 @@ std::vector<std::string> folders_on_mount(const std::string& path) {
 
 std::uint64_t short_digest(std::string_view bytes) { return digest_of(bytes_in(bytes))[0]; }
 
+Digest digest_of_beginning(const Descriptor& file, std::uint64_t size) {
+  constexpr std::uint64_t kMostBytes = std::uint64_t{64} << 20;
+  return digest_of(bytes_in(read_at(file, 0, std::min(size, kMostBytes))));
+}
+
 std::uint64_t number_of_path(const std::string& path) { return short_digest(path) >> 1; }
 
 std::string from_start(const std::string& real_path) {

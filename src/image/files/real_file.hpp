@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "model/bytes.hpp"
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
 #include "os/ipc/input_socket.hpp"
@@ -46,6 +47,7 @@ std::vector<std::string> folders_on_mount(const std::string& path);
 std::string from_start(const std::string& real_path);
 
 std::uint64_t short_digest(std::string_view bytes);
+Digest digest_of_beginning(const Descriptor& file, std::uint64_t size);
 std::uint64_t number_of_path(const std::string& path);  // which can stand for an inode
 
 // Tells a file from the others of its file system, under any name and on any host. 0 if it is

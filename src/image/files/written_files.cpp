@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <ranges>
 
 #include "image/files/undoing.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
 
 namespace polder::image {
@@ -17,11 +19,6 @@ namespace {
 using enum Change::Kind;
 
 constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
-
-// A log that is opened for each line is small when it is first closed. A frame of results is not,
-// and is seldom opened again.
-constexpr std::uint64_t kMostBytesAtFirstClosing = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMostClosedBytes = std::uint64_t{16} << 20;
 
 // Only a file that has come after this is the user's answer.
 std::string mark_of_refusal(const Place& place) {
@@ -39,7 +36,7 @@ bool is_made_by_another_rank(const Place& place) {
   return status_of(place.path).exists() &&
          std::ranges::any_of(place.book->of_others(),
                              [&](const Note& note) {
-                               return note.is_step_back() &&
+                               return (note.is_step_back() || note.kind == Note::Kind::kHas) &&
                                       (note.kind == Note::Kind::kMoved ? note.text : note.path) ==
                                           place.path;
                              }) &&
@@ -65,7 +62,23 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   if (change.kind == kRemove || moves) removed_[change.path] = outcome;
 }
 
+void WrittenFiles::adopt(const Finding& finding) {
+  const auto& [path, outcome, bytes, beginning] = finding;
+  removed_.erase(path);
+  const std::string folder = S_ISDIR(outcome.after.mode) ? path : folder_of(path);
+  bring_folder(folder, folders_.try_emplace(folder, outcome.stamp).first->second);
+  if (S_ISLNK(outcome.after.mode)) bring_link(links_[path] = finding);
+  if (!S_ISREG(outcome.after.mode) || (has(path) && !files_[path].as_found)) return;
+  forget(path);
+  File& file = files_[path] = {.last = outcome, .as_found = beginning};
+  file.was_written_here = !is_away(path, file);
+  has_moved_ |= !file.was_written_here;
+  if (bytes) file.copy.emplace().write(memory_, 0, *bytes);
+  note_closed(path);
+}
+
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
+  file.as_found.reset();
   file.last = outcome;
   file.is_open = true;
   file.surveyed.reset();
@@ -118,6 +131,7 @@ void WrittenFiles::drop_copy(File& file) {
 
 void WrittenFiles::forget(const std::string& path) {
   folders_.erase(path);
+  links_.erase(path);
   if (auto entry = files_.extract(path)) drop_copy(entry.mapped());
 }
 
@@ -130,6 +144,11 @@ void WrittenFiles::rename(const std::string& from, const std::string& to, const 
     moved[renamed(next->first, from, to)] = next->second;
   }
   files_.merge(moved);
+  for (auto& [path, link] : std::exchange(links_, {})) {
+    if (is_within(path, from)) link.outcome.stamp = stamp;
+    link.path = renamed(path, from, to);
+    links_[link.path] = link;
+  }
   for (const auto& [folder, last] : std::exchange(folders_, {}))
     folders_[renamed(folder, from, to)] = is_within(folder, from) ? stamp : last;
 }
@@ -171,8 +190,59 @@ void WrittenFiles::survey() {
 void WrittenFiles::restore() {
   if (!books_.are_kept()) return;
   repeat_removals();
-  bring_folders();
-  for (auto& [path, file] : files_) mend_snapshot(path, file);
+  for (const auto& [folder, stamp] : folders_) bring_folder(folder, stamp);
+  for (const auto& [path, link] : links_) bring_link(link);
+  for (auto& [path, file] : files_) {
+    mend_snapshot(path, file);
+    has_moved_ = has_moved_ || is_away(path, file);
+  }
+}
+
+std::vector<std::string> WrittenFiles::find_vanished() const {
+  std::vector<std::string> paths;
+  for (const auto& [path, file] : files_) {
+    if (!file.is_open && (file.is_here || file.was_written_here)) paths.push_back(path);
+  }
+  std::ranges::copy(std::views::keys(links_), std::back_inserter(paths));
+  std::ranges::copy(std::views::keys(folders_), std::back_inserter(paths));
+  std::erase_if(paths, [](const std::string& path) { return stat_unseen(path, false); });
+  return paths;
+}
+
+bool WrittenFiles::is_away(const std::string& path, const Stamp& stamp) {
+  if (stat_unseen(path, false)) return false;
+  const Place place = books_.find(real_path(path, false));
+  return stamp.depth <= place.folders_on_mount && !books_.has_had(place.path, stamp);
+}
+
+bool WrittenFiles::is_away(const std::string& path, const File& file) {
+  return !file.is_here && file.surveyed.value_or(file.last.after).exists() &&
+         is_away(path, file.last.stamp);
+}
+
+std::vector<std::string> WrittenFiles::away_from(const std::string& folder) {
+  std::vector<std::string> names;
+  if (!has_moved_) return names;
+  const std::string real = real_path(folder);
+  for (const auto& [path, file] : files_) {
+    if (is_away(path, file) && real_path(folder_of(path)) == real)
+      names.push_back(std::filesystem::path(path).filename());
+  }
+  return names;
+}
+
+void WrittenFiles::bring_copies() {
+  if (!has_moved_) return;
+  for (auto& [path, file] : files_) {
+    if (!file.copy || !is_away(path, file)) continue;
+    const Place place = books_.open(real_path(path));
+    const std::optional<std::string_view> copy = whole_copy(place, file);
+    if (!copy) continue;
+    put_copy(path, file, *copy, Need::kPossible);
+    place.book->set_has(place.path, file.last.stamp.moment, true);
+    place.book->sync();
+    file.is_here = true;
+  }
 }
 
 // Other ranks may read the file, although this one never looks at it again.
@@ -222,13 +292,16 @@ void WrittenFiles::repeat_removals() {
       fmt::join(newer, ", ")));
 }
 
-void WrittenFiles::bring_folders() {
+void WrittenFiles::bring_folder(const std::string& folder, Stamp stamp) {
+  stamp.depth = 0;
   std::error_code shows_at_the_next_write;
-  for (auto [folder, stamp] : folders_) {
-    stamp.depth = 0;
-    if (!status_of(folder).exists() && !books_.has_had(real_path(folder) + "/.", stamp))
-      std::filesystem::create_directories(folder, shows_at_the_next_write);
-  }
+  if (is_away(folder, stamp)) std::filesystem::create_directories(folder, shows_at_the_next_write);
+}
+
+void WrittenFiles::bring_link(const Finding& link) {
+  if (!is_away(link.path, link.outcome.stamp)) return;
+  if (::syscall(SYS_symlink, link.bytes.value().c_str(), link.path.c_str()) < 0 && errno != EEXIST)
+    checked(-1, "cannot make the link " + link.path);
 }
 
 // Others may do as they like with a closed file while the job runs, as they may under any MPI.
@@ -294,31 +367,45 @@ std::optional<std::string_view> WrittenFiles::whole_copy(const Place& place,
   return file.copy->bytes();
 }
 
-void WrittenFiles::put_copy(const std::string& path, const File& file, std::string_view bytes) {
+void WrittenFiles::put_copy(const std::string& path, const File& file, std::string_view bytes,
+                            Need need) {
   const Place place = books_.open(real_path(path));
   undo_.note_before({kCreate, path}, place);
   undo_.note_before({kResize, path}, place);
   undo_.sync(place.all);
   const mode_t mode = file.last.after.mode & ACCESSPERMS;
   std::filesystem::create_directories(folder_of(place.path));
-  Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
+  Descriptor out = need == Need::kCertain ? Descriptor(::open(path.c_str(), kFlags, mode))
+                                          : open_unseen(path, kFlags);
   if (!out && errno == EACCES) out = open_despite_mode(path, O_WRONLY | O_TRUNC);
   if (out) ::fchmod(out.get(), mode);
   if (!out || write_at(out, 0, bytes) < 0) checked(-1, "cannot write " + path);
   sync_path(path);
   sync_path(folder_of(place.path));
   undo_.note_changes_made();
+  if (need == Need::kPossible) write_notice::tell_of_copy(out.get());
 }
 
 bool WrittenFiles::bring(const std::string& path) {
   books_.prepare_look_at(path);
   const auto found = files_.find(path);
+  if (found == files_.end() && has_moved_) {
+    const std::string plain = from_start(real_path(path));
+    return !has(plain) || bring(plain);
+  }
   if (found == files_.end() || found->second.is_here || !books_.are_kept()) return true;
   File& file = found->second;
   if (file.surveyed && !file.surveyed->exists() && !file.is_open) return true;  // others took it
   const std::string real = real_path(path);
   const bool was_here = books_.has_had(real, file.last.stamp);
   if (was_here && is_as_the_job_left_it(path, file)) return file.is_here = true;
+  // As when every rank's command has unpacked the same input.
+  if (const std::uint64_t size = file.last.after.size;
+      file.as_found && !file.is_partial && status_unseen(path).exists() &&
+      status_unseen(path).size == size &&
+      digest_of_beginning(open_unseen(path), size) == file.as_found)
+    return file.is_here = true;
   const Place place = books_.open(real);
   const auto require_no_namesake = [&] {
     if (!was_here && !place.all.contains(file.last.stamp.notebook) &&
@@ -339,7 +426,7 @@ bool WrittenFiles::bring(const std::string& path) {
   } else {
     if (!copy) return false;
     if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
-    put_copy(path, file, *copy);
+    put_copy(path, file, *copy, Need::kCertain);
     require_no_namesake();
   }
   place.book->set_has(real, file.last.stamp.moment, true);

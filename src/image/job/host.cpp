@@ -167,7 +167,7 @@ std::optional<long> Host::serve_request(gate::Request request, Address argument)
       const long status =
           disk_.await({Change::Kind::kCommand, files_.resolve(AT_FDCWD, "."), 0, at(argument)});
       mapped_.catch_up();
-      disk_.take_in_nameless();
+      disk_.look_after_command();
       return status;
     }
     case kOfPacer:

@@ -27,6 +27,8 @@ class ObservedLog {
     kMapping,
     kWriting,
     kRemains,
+    kVanished,
+    kFindings,
   };
 
   // Threads may ask in any order, so an answer is only ever given to the question that it was for.

@@ -59,6 +59,27 @@ void send_with_page(Message& message) {
   ::close(file);
 }
 
+void add_to_list(Message& message) {
+  const int list = open_unheard(AT_FDCWD, std::getenv(kListVariable), O_WRONLY | O_APPEND);
+  if (list < 0) return;
+  message.path[message.header.path_bytes] = '\0';
+  ::syscall(SYS_write, list, message.path.data(), message.header.path_bytes + 1);
+  ::close(list);
+}
+
+bool is_heard() {
+  return std::getenv(kPipeVariable) != nullptr || std::getenv(kListVariable) != nullptr;
+}
+
+void tell_by_name(int folder, const char* path, void (*tell)(int file)) {
+  const int error = errno;
+  if (const int file = open_unheard(folder, path, O_PATH | O_NOFOLLOW); file >= 0) {
+    tell(file);
+    ::close(file);
+  }
+  errno = error;
+}
+
 bool has_listener() {
   return ::syscall(SYS_faccessat, AT_FDCWD, std::getenv(kPipeVariable), F_OK) == 0;
 }
@@ -66,21 +87,28 @@ bool has_listener() {
 }  // namespace
 
 void tell_of_open_file(int file) {
-  if (std::getenv(kPipeVariable) == nullptr) return;
+  if (!is_heard()) return;
   const int error = errno;
-  Message message;
-  if (read_path(file, message)) send_with_page(message);
+  if (Message message; read_path(file, message)) {
+    add_to_list(message);
+    send_with_page(message);
+  }
   errno = error;
 }
 
 void tell_of_name(int folder, const char* path) {
-  if (std::getenv(kPipeVariable) == nullptr) return;
-  const int error = errno;
-  if (const int file = open_unheard(folder, path, O_PATH | O_NOFOLLOW); file >= 0) {
-    tell_of_open_file(file);
-    ::close(file);
-  }
-  errno = error;
+  if (is_heard()) tell_by_name(folder, path, tell_of_open_file);
+}
+
+void tell_of_folder(int folder, const char* path) {
+  if (std::getenv(kListVariable) == nullptr) return;
+  tell_by_name(folder, path, [](int file) {
+    if (Message message; read_path(file, message)) add_to_list(message);
+  });
+}
+
+void tell_of_copy(int file) {
+  if (Message message{.header = {.is_copy = 1}}; read_path(file, message)) send_with_page(message);
 }
 
 void map_own_page() {

@@ -13,6 +13,8 @@ namespace polder::write_notice {
 // Paths under /proc. Without them, the calls below do nothing.
 inline constexpr const char* kPipeVariable = "POLDER_WRITES";
 inline constexpr const char* kPageVariable = "POLDER_POSITION";
+// Under an MPI program's command, a file to which each path is appended too, with a zero after it.
+inline constexpr const char* kListVariable = "POLDER_WRITTEN_NAMES";
 
 // Of the folder in which `--collect` keeps its books, and which no process under a worker sees.
 inline constexpr const char* kBooksPrefix = ".polder-results-";
@@ -52,6 +54,7 @@ struct Page {
 struct Header {
   Page page;
   std::uint64_t path_bytes = 0;
+  std::uint64_t is_copy = 0;
 };
 
 // A pipe keeps no longer write in one piece.
@@ -61,6 +64,8 @@ inline constexpr std::size_t kMostPathBytes = PIPE_BUF - sizeof(Header);
 // that is in it.
 void tell_of_open_file(int file);
 void tell_of_name(int folder, const char* path);
+void tell_of_folder(int folder, const char* path);  // that was made, or found to be there
+void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing
 
 // For a worker that has an agent. From then on `own_page` is null only if the agent is out of
 // sight.

@@ -416,6 +416,7 @@ int mkstemp(char* pattern) { return mkostemps(pattern, 0, 0); }
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   const Redirected made(Act::kMake, folder, path, kMakes);
   const int result = POLDER_NEXT(mkdirat)(folder, made.path(), mode);
+  polder::write_notice::tell_of_folder(folder, made.path());
   // The agent has made it again since the program removed it.
   if (result != 0 && errno == EEXIST && holds_only_books(folder, made.path())) return 0;
   return unless_done_before(result, EEXIST);

@@ -55,7 +55,8 @@ inline void gate(const std::string& name, MPI_Comm group = MPI_COMM_WORLD) {
   MPI_Barrier(group);
   if (rank == 0) say("at " + name);
   for (int is_open = 0; is_open == 0; usleep(10000)) {
-    is_open = access(("../gate-" + name).c_str(), F_OK) == 0;
+    const char* const gates = std::getenv("GATES");
+    is_open = access(((gates != nullptr ? gates : "..") + ("/gate-" + name)).c_str(), F_OK) == 0;
     MPI_Allreduce(MPI_IN_PLACE, &is_open, 1, MPI_INT, MPI_MAX, group);
   }
 }

@@ -1,6 +1,7 @@
 // ordeals CASE: each case does something, meets a fault at a gate, and then prints what it finds.
 #include <sys/mman.h>
 
+#include <filesystem>
 #include <random>
 #include <thread>
 
@@ -76,6 +77,41 @@ void keeps_what_a_command_replaced() {
   if (rank == 0) put(log, "old"), must(std::system("sed -i s/old/new/ table log") == 0);
   gate("fault");
   if (rank == 0) put(log, "late"), say(static_cast<const char*>(mapped) + get("log"));
+}
+
+void builds_on_a_command() {
+  if (rank == 0) must(std::system("mkdir -p deep/empty && printf head > table") == 0);
+  gate("fault");
+  if (rank == 0) put("deep/empty/file", ""), put("table", "tail", O_APPEND), say(get("table"));
+}
+
+void builds_on_a_link() {
+  if (rank == 0) put("table", "head"), must(symlink("table", "latest") == 0);
+  gate("fault");
+  if (rank == 0) put("latest", "tail", O_APPEND), say(get("table"));
+}
+
+void finds_its_folder_made() {
+  if (rank == 0) must(mkdir("yesterday", 0700) != 0);
+  gate("fault");
+  if (rank == 0) put("yesterday/table", "written"), say(get("yesterday/table"));
+}
+
+void merges_its_parts() {
+  if (rank == 0) mkdir("parts", 0700), put("parts/1", "a"), put("parts/2", "b");
+  if (rank == 0) put("parts/0", "x"), must(std::system("rm parts/0") == 0);
+  gate("fault");
+  if (rank != 0) return;
+  put("parts/3", "c");
+  say(std::distance(std::filesystem::directory_iterator("parts"), {}));
+  must(std::system("cat parts/* > all") == 0);
+  say(get("all"));
+}
+
+void merges_large_parts() {
+  if (rank == 0) put("part1", std::string(2 << 20, 'a'));
+  gate("fault");
+  if (rank == 0) put("part2", "b"), must(std::system("ls part* > all") == 0), say(get("all"));
 }
 
 void hands_over() {
@@ -364,6 +400,11 @@ int main(int count, char** words) {
                    CASE(reopens_after_a_command),
                    CASE(closes_a_removed_file),
                    CASE(keeps_what_a_command_replaced),
+                   CASE(builds_on_a_command),
+                   CASE(builds_on_a_link),
+                   CASE(finds_its_folder_made),
+                   CASE(merges_its_parts),
+                   CASE(merges_large_parts),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

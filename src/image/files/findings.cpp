@@ -1,0 +1,42 @@
+#include "image/files/findings.hpp"
+
+#include <filesystem>
+
+#include "image/files/written_files.hpp"
+
+namespace polder::image {
+
+std::vector<Finding> find_at(const std::set<std::string>& real_paths, Notebooks& books) {
+  std::vector<Finding> found;
+  NotebookSet noted;
+  std::uint64_t kept_bytes = 0;
+  for (const std::string& path : real_paths) {
+    const auto entry = stat_unseen(path, false);
+    if (!entry || path.find(kUndoPrefix) != std::string::npos) continue;
+    const mode_t mode = entry->st_mode;
+    if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) continue;
+    const Place place = books.find(path);
+    if (!place.book) continue;
+    Finding finding{from_start(path), {0, status_unseen(path), books.stamp_for(place)}};
+    finding.outcome.after.mode = mode;
+    std::error_code gone;
+    if (S_ISLNK(mode)) finding.bytes = std::filesystem::read_symlink(path, gone);
+    if (S_ISREG(mode)) {
+      const Descriptor file = open_despite_mode(path, O_RDONLY);
+      const std::uint64_t size = finding.outcome.after.size;
+      finding.beginning = digest_of_beginning(file, size);
+      if (file && entry->st_nlink == 1 && size <= kMostBytesAtFirstClosing &&
+          kept_bytes + size <= kMostClosedBytes) {
+        finding.bytes = read_at(file, 0, size);
+        kept_bytes += size;
+      }
+    }
+    found.push_back(std::move(finding));
+    place.book->add({.kind = Note::Kind::kHas, .path = path, .since = books.author().now()});
+    noted.emplace(place.book->identity(), place.book);
+  }
+  for (const auto& [identity, book] : noted) book->sync();
+  return found;
+}
+
+}  // namespace polder::image

@@ -1,0 +1,58 @@
+"""`--collect` of an MPI program's files, which a replay does not write again."""
+
+import pytest
+
+from lab import HEAD, Ssh
+from local_cluster import wait_until
+from mpi_programs import build, needs_image, wait_for_work
+
+pytestmark = needs_image
+
+
+@pytest.fixture
+def ssh(lab):
+    return Ssh(lab)
+
+
+@pytest.fixture
+def launch(lab, ssh, start_job):
+    program = build(lab.shared, "polder-mpicxx", "collected.cpp")
+    (lab.work / "hosts").write_text("\n".join(lab.names))
+
+    def start(case, gap=1000000):
+        options = f"--shape 3 --spares 1 --hosts hosts --collect results --save-every job={gap}"
+        words = [*options.split(), "--env", "GATES", "--ssh", ssh.command]
+        how = {"env": {"GATES": str(lab.shared)}, "prefix": lab.on(HEAD)}
+        return start_job(words, program, case, directory=lab.work / "job", **how)
+
+    return start
+
+
+def results_of(lab, job):
+    (lab.shared / "gate-fault").touch()
+    assert job.finish().status == 0, job.stderr
+    return {path.name: path.read_text() for path in lab.work.glob("results/[!.]*")}
+
+
+@pytest.mark.parametrize("is_saved", [False, True], ids=["a replay", "a copy for a command"])
+def test_a_moved_rank_does_not_replace_a_later_file(lab, launch, is_saved):
+    job = launch("take_turns_and_run_a_command", 50) if is_saved else launch("take_turns")
+    wait_until(lambda: "at fault" in job.stdout, "the gate")
+    if is_saved:
+        wait_for_work(job)
+    machines = job.wait_for(lambda now: now["pods"] and now["pods"][0]["protected"])["machines"]
+    lab.power_off(next(one["id"] for one in machines if 2 in (w["rank"] for w in one["workers"])))
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"])
+    assert results_of(lab, job) == {"warning": "final"}
+
+
+def test_the_last_files_before_a_power_cut_arrive(lab, ssh, launch):
+    job = launch("frames")
+    wait_until(lambda: "at fault" in job.stdout, "some frames")
+    for host in lab.names:
+        lab.power_off(host)
+    job.kill()
+    for host in lab.names:
+        lab.power_on(host)
+        ssh.serve(host)
+    assert results_of(lab, launch("frames")) == {str(number): "x" for number in range(180)}

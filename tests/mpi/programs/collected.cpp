@@ -1,0 +1,36 @@
+// collected CASE: three ranks write into a collected folder, and meet a fault at a gate.
+#include "habits.hpp"
+
+namespace {
+
+void take_turns() {
+  mkdir("results", 0700);
+  if (rank == 2) put("results/warning", "early");
+  meet();
+  if (rank == 1) put("results/warning", "final");
+  gate("fault");
+}
+
+void take_turns_and_run_a_command() {
+  take_turns();
+  must(std::system("true") == 0);
+}
+
+// They write as fast as they can, so some files are always newer than their agent's last notice.
+void frames() {
+  mkdir("results", 0700);
+  for (int step = 0; step < 60; ++step, meet()) {
+    const std::string name = "results/" + std::to_string(3 * step + rank);
+    const bool is_by_command = rank == 1 && step < 10;  // so that no fault cuts one short
+    is_by_command ? must(std::system(("printf x >" + name).c_str()) == 0) : put(name, "x");
+    if (rank == 0 && step == 20) say("at fault");
+  }
+  gate("fault");
+}
+
+}  // namespace
+
+int main(int count, char** words) {
+  return run_case(count, words,
+                  {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(frames)});
+}

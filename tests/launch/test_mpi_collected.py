@@ -34,16 +34,20 @@ def results_of(lab, job):
     return {path.name: path.read_text() for path in lab.work.glob("results/[!.]*")}
 
 
-@pytest.mark.parametrize("is_saved", [False, True], ids=["a replay", "a copy for a command"])
-def test_a_moved_rank_does_not_replace_a_later_file(lab, launch, is_saved):
-    job = launch("take_turns_and_run_a_command", 50) if is_saved else launch("take_turns")
+@pytest.mark.parametrize("after_a_save", ["", "_and_run_a_command", "_and_look"])
+def test_a_moved_rank_does_not_replace_a_later_file(lab, launch, after_a_save):
+    job = launch("take_turns" + after_a_save, 50) if after_a_save else launch("take_turns")
     wait_until(lambda: "at fault" in job.stdout, "the gate")
-    if is_saved:
+    if after_a_save:
         wait_for_work(job)
     machines = job.wait_for(lambda now: now["pods"] and now["pods"][0]["protected"])["machines"]
     lab.power_off(next(one["id"] for one in machines if 2 in (w["rank"] for w in one["workers"])))
     job.wait_for(lambda now: now["pods"][0]["rollbacks"])
     assert results_of(lab, job) == {"warning": "final"}
+
+
+def test_a_command_in_the_background_is_waited_for(lab, launch):
+    assert results_of(lab, launch("pack_in_the_background")) == {"packed": "begunended"}
 
 
 def test_the_last_files_before_a_power_cut_arrive(lab, ssh, launch):

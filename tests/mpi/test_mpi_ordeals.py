@@ -95,6 +95,13 @@ class Ordeal:
         (self.home / "yesterday").mkdir()
         self.other_disk()
 
+    def disk_with_collected_files(self):
+        self.stop_at("start")
+        shutil.copytree(self.home, self.folder / "collected", ignore=shutil.ignore_patterns(".*"))
+        self.stop()
+        shutil.rmtree(self.home)
+        (self.folder / "collected").rename(self.home)
+
     def copied_folder(self):
         self.stop()
         shutil.copytree(self.home.rename(self.folder / "old"), self.home)
@@ -126,6 +133,9 @@ def ordeal(start_job, tmp_path, ordeals):
         ("builds_on_a_link", "other_disk", "headtail"),
         ("finds_its_folder_made", "disk_without_yesterday", "written"),
         ("merges_its_parts", "other_disk", "3 abc"),
+        ("overwrites_as_fortran_does", "other_disk", "headtail"),
+        ("renames_its_folder", "disk_with_collected_files", "second"),
+        ("passes_on_a_variable", "stop", "11"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
         ("replaces_restart", "replay", "new"),
@@ -319,6 +329,20 @@ def test_a_command_misses_no_large_file(ordeal):
     ordeal.other_disk()
     result = ordeal.finish()
     assert "part1" in (result.stderr if result.status else result.stdout)
+
+
+def test_a_replay_on_another_disk_writes_although_the_rank_had_come_to_its_end(ordeal):
+    ordeal.case, ordeal.wrapper = "hands_over", with_trap(ordeal.folder)
+    trap = ordeal.folder / "stand-still-at-the-end"
+    trap.touch()
+    job = ordeal.reach("fault")
+    ordeal.open("fault")
+    wait_until(lambda: not trap.exists(), "the removal of the notes")
+    job.kill()
+    ordeal.home.rename(ordeal.folder / "old")
+    ordeal.stage()
+    assert ordeal.finish().status == 0
+    assert (ordeal.home / "state").read_text() == "second"
 
 
 def test_a_mapping_does_not_keep_a_script_from_running(ordeal):

@@ -131,7 +131,8 @@ void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
   const bool is_as_entered =
       old && old->digest == entry.digest && file.stamp.may_have_same_bytes(old->stamp);
   // Batches may come late. After old disks were put back, the present run's id is not the highest.
-  const bool is_late = notice && old && (notice->place.run != 0 || !old->place.steps.empty()) &&
+  const bool is_late = notice && old &&
+                       (notice->place.run != 0 || (is_as_entered && !old->place.steps.empty())) &&
                        precedes(notice->place, old->place) && old->place.run <= manifest_.run;
   bool is_explained = true;
   if (notice && !is_late) {

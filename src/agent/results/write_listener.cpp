@@ -77,7 +77,8 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, Seat seat,
   checked(::pwrite(file.get(), &page, sizeof page, 0), kWhat);
   const Worker& worker = workers_[rank] = {std::move(file), page.start};
   return {{write_notice::kPipeVariable, path_of(pipe_.writing)},
-          {write_notice::kPageVariable, path_of(worker.page)}};
+          {write_notice::kPageVariable, path_of(worker.page)},
+          {write_notice::kCollectsVariable, instructions_.mode == Mode::kDeferred ? "" : "1"}};
 }
 
 void WriteListener::follow(const ChainLink& link) {

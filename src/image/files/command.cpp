@@ -183,13 +183,20 @@ int mind_command(const std::string& ticket, const std::string& folder, const std
   return is_heard ? 0 : 1;
 }
 
-void require_no_command_cut_short(Notebooks& books) {
+void require_no_command_cut_short(Notebooks& books, bool awaits_them) {
   const std::shared_ptr<Notebook> home = books.home();
   if (!home) return;
   for (const std::filesystem::path& path : list_directory(home->file(""))) {
     if (!path.native().ends_with(suffix_of_background(books.author().rank))) continue;
     const Descriptor mark = open_unseen(path);
     const std::string line = read_at(mark, 0, kPipeBytes);
+    if (awaits_them && mark && ::flock(mark.get(), LOCK_SH | LOCK_NB) < 0) {
+      fmt::print(
+          stderr,
+          "--collect waits for what `{}` has left running. End that if it writes no result\n",
+          line);
+      TEMP_FAILURE_RETRY(::flock(mark.get(), LOCK_SH));
+    }
     if (line.empty() || ::flock(mark.get(), LOCK_SH | LOCK_NB) < 0 || links_of(mark) == 0) continue;
     throw UsageError(fmt::format(
         "what the program's command `{}` left running has been cut short by a fault. Finish that "

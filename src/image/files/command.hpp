@@ -25,6 +25,6 @@ long run_command(const Change& command);  // with no minder, for a program that 
 int mind_command(const std::string& ticket, const std::string& folder, const std::string& line);
 
 // Throws UsageError if a minder has died before all that its command left running had ended.
-void require_no_command_cut_short(Notebooks& books);
+void require_no_command_cut_short(Notebooks& books, bool awaits_them = false);
 
 }  // namespace polder::image

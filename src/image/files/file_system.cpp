@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "image/files/command.hpp"
+#include "os/ipc/write_notice.hpp"
 
 namespace polder::image {
 namespace {
@@ -327,6 +328,12 @@ void FileSystem::adopt_made_names() {
     written_.adopt(finding);
 }
 
+void FileSystem::adopt_folder(const std::string& path) {
+  if (written_.has_folder(path) || !S_ISDIR(type_of_entry(path))) return;
+  made_names_ = {real_path(path)};
+  adopt_made_names();
+}
+
 void FileSystem::look_after_command() {
   take_in_nameless();
   for (const std::string& path :
@@ -370,6 +377,7 @@ long FileSystem::await(const Change& change) {
     if (change.kind == kRename && *awaited_result_ >= 0)
       nodes_.note_renaming(change.path, change.text);
     if (change.kind == kLink || change.kind == kSymlink) adopt_made_names();
+    if (change.kind == kMakeFolder) adopt_folder(change.path);
     return *std::exchange(awaited_result_, std::nullopt);
   }
   require_none_held();
@@ -377,11 +385,7 @@ long FileSystem::await(const Change& change) {
   if (change.kind == kRename) prepare_loss_of_name(change.text, change.path);
   if (const long failure = foresee_failure(change); failure < 0) {
     nodes_.note_staying();
-    if (change.kind == kMakeFolder && !written_.has_folder(change.path) &&
-        S_ISDIR(type_of_entry(change.path))) {
-      made_names_ = {real_path(change.path)};
-      adopt_made_names();
-    }
+    if (change.kind == kMakeFolder) adopt_folder(change.path);
     return failure;
   }
   held_.push_back(change);
@@ -450,7 +454,9 @@ void FileSystem::prepare_save(bool is_replaying) {
 
 void FileSystem::finish() {
   maker_.require_none_lost();
-  if (!std::exchange(has_finished_, true)) require_no_command_cut_short(books_);
+  const char* const collects = std::getenv(write_notice::kCollectsVariable);
+  if (!std::exchange(has_finished_, true))
+    require_no_command_cut_short(books_, collects != nullptr && *collects != '\0');
 }
 
 }  // namespace polder::image

@@ -13,8 +13,8 @@
 namespace polder::image {
 namespace {
 
-// A rank's last observed value. Notebooks are removed only once it is safe, so a replay that finds
-// it does not take their absence for another disk.
+// So begins a rank's last observed value. Notebooks are removed only once it is safe, and it tells
+// a replay their absence from another disk.
 constexpr std::string_view kAllWritten = "all files are written";
 
 constexpr std::size_t kMostRememberedLooks = 100'000;
@@ -52,7 +52,9 @@ Notebooks::Notebooks(Job& job, std::function<Moment()> now)
               job.rank(),       std::move(now)},
       earlier_traces_(read_traces(core::earlier_traces(worker_))) {
   const auto last = core::last_observed(worker_);
-  has_ended_before_ = last && chars_in(*last) == kAllWritten;
+  if (last && chars_in(*last).starts_with(kAllWritten))
+    ended_in_ =
+        decode<std::map<std::string, std::uint64_t>>(chars_in(*last).substr(kAllWritten.size()));
   worker_.settle_with(job.state<Index>("files").id, [this](Index, core::Settling when) {
     if (when != core::Settling::kAtTheFinish) return;
     if (are_kept() && !home_.empty()) folders_.insert(home_);
@@ -141,7 +143,9 @@ bool Notebooks::is_traced(std::uint64_t identity) const {
 void Notebooks::end() {
   if (!are_kept()) return;
   for (const auto& [identity, book] : reachable()) folders_.insert(book->folder());
-  observe(worker_, {}, kAllWritten);
+  std::map<std::string, std::uint64_t> identities;
+  for (const std::string& folder : folders_) identities[folder] = identity_of(folder);
+  observe(worker_, {}, std::string(kAllWritten) + encode(identities).header);
   if (!folders_.empty()) worker_.await_causes();
 }
 
@@ -302,8 +306,16 @@ Stamp Notebooks::stamp_for(const Place& place) const {
           static_cast<int>(std::ranges::distance(within)), short_digest(within.string())};
 }
 
+bool Notebooks::has_ended_here(const std::string& real_path) const {
+  if (!ended_in_) return false;
+  const auto nearest = std::find_if(
+      ended_in_->rbegin(), ended_in_->rend(),
+      [&](const auto& folder) { return folder.second != 0 && is_within(real_path, folder.first); });
+  return nearest == ended_in_->rend() || identity_of(nearest->first) == nearest->second;
+}
+
 bool Notebooks::has_had(const std::string& real_path, const Stamp& stamp) {
-  if (!are_kept() || has_ended_before_) return true;
+  if (!are_kept() || has_ended_here(real_path)) return true;
   const Place place = find(real_path);
   if (const auto first = place.all.find(stamp.notebook); first != place.all.end())
     return first->second->has(real_path, stamp.moment);

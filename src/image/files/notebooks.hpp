@@ -69,6 +69,7 @@ class Notebooks {
   void add_reachable(const std::string& folder, NotebookSet& books);
   void settle(const std::string& folder);
   void require_traced_notebooks(std::uint64_t saved_timeline);
+  bool has_ended_here(const std::string& real_path) const;
   bool is_abandoned(const Note& note) const;
   bool is_gone(std::uint64_t identity, NotebookSet witnesses);
   std::shared_ptr<Notebook> open_in(const std::string& folder);
@@ -83,7 +84,8 @@ class Notebooks {
   std::set<std::string> looked_at_;
   std::map<std::uint64_t, bool> gone_;
   std::optional<Index> job_save_;
-  bool has_ended_before_ = false;
+  // If an earlier process has come to the end: the identity of each folder that had notes then.
+  std::optional<std::map<std::string, std::uint64_t>> ended_in_;
 
   std::uint64_t run_ = 0;
   Index job_save_at_start_ = 0;

@@ -58,7 +58,7 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   removed_.erase(change.kind == kRename ? change.text : change.path);
   const bool moves = change.kind == kRename && change.path != change.text;
   if (change.kind == kRemove) forget(change.path);
-  if (moves) rename(change.path, change.text, outcome.stamp);
+  if (moves) rename(change.path, change.text, outcome);
   if (change.kind == kRemove || moves) removed_[change.path] = outcome;
 }
 
@@ -84,7 +84,12 @@ void WrittenFiles::note_content(File& file, const Change& change, const Outcome&
   file.surveyed.reset();
   file.others_version.reset();
   if (change.empties()) file.is_partial = false;
-  if (outcome.after.size == 0 && !file.copy) file.copy.emplace();
+  // Fortran writes over an old file, and then cuts off the rest of that.
+  if (!file.copy && (outcome.after.size == 0 || (change.kind == kWrite && change.number == 0))) {
+    file.copy.emplace();
+    file.is_prefix = outcome.after.size > 0;
+    file.closings = 0;
+  }
   // No copy has what was written under another name, as through a link.
   const std::string other =
       std::exchange(names_[outcome.stamp.notebook ^ outcome.stamp.name], change.path);
@@ -95,7 +100,8 @@ void WrittenFiles::note_content(File& file, const Change& change, const Outcome&
   if (change.kind == kAppend) note_size(change.path, outcome.result);
   if (!file.copy || change.kind == kCreate || change.kind == kSync) return;
   const std::uint64_t offset = change.kind == kAppend ? outcome.result : change.number;
-  if (offset + change.text.size() > kMostCopiedBytes) {
+  if (offset + change.text.size() > kMostCopiedBytes ||
+      (file.is_prefix && offset > file.copy->bytes().size())) {
     drop_copy(file);
   } else if (change.kind == kResize) {
     file.copy->resize(memory_, offset);
@@ -103,6 +109,9 @@ void WrittenFiles::note_content(File& file, const Change& change, const Outcome&
     file.copy->write(memory_, offset, change.text);
   }
   if (change.empties()) file.closings = 0;
+  if (file.copy && file.copy->bytes().size() == outcome.after.size &&
+      std::exchange(file.is_prefix, false))
+    file.is_partial = false;
 }
 
 void WrittenFiles::note_size(const std::string& path, std::uint64_t size) {
@@ -116,6 +125,7 @@ void WrittenFiles::note_closed(const std::string& path) {
   if (found == files_.end()) return;
   File& file = found->second;
   file.is_open = false;
+  if (file.is_prefix) drop_copy(file);
   if (!file.copy || file.closings++ > 0) return;
   closed_bytes_ -= std::exchange(file.counted_bytes, file.copy->bytes().size());
   closed_bytes_ += file.counted_bytes;
@@ -135,8 +145,19 @@ void WrittenFiles::forget(const std::string& path) {
   if (auto entry = files_.extract(path)) drop_copy(entry.mapped());
 }
 
-void WrittenFiles::rename(const std::string& from, const std::string& to, const Stamp& stamp) {
+void WrittenFiles::rename(const std::string& from, const std::string& to, const Outcome& outcome) {
+  const Stamp& stamp = outcome.stamp;
   forget(to);
+  const auto move_names = [&](const auto& entries) {
+    for (auto next = entries.lower_bound(from + '/');
+         next != entries.end() && is_within(next->first, from); ++next) {
+      removed_[next->first] = outcome;
+      removed_.erase(renamed(next->first, from, to));
+    }
+  };
+  move_names(files_);
+  move_names(folders_);
+  move_names(links_);
   std::map<std::string, File> moved;
   for (auto next = files_.lower_bound(from); next != files_.end() && next->first.starts_with(from);
        next = files_.erase(next)) {
@@ -238,7 +259,7 @@ void WrittenFiles::bring_copies() {
     const Place place = books_.open(real_path(path));
     const std::optional<std::string_view> copy = whole_copy(place, file);
     if (!copy) continue;
-    put_copy(path, file, *copy, Need::kPossible);
+    put_copy(path, file, *copy);
     place.book->set_has(place.path, file.last.stamp.moment, true);
     place.book->sync();
     file.is_here = true;
@@ -359,32 +380,33 @@ std::optional<std::string_view> WrittenFiles::whole_copy(const Place& place,
     return note.is_of_content() && note.path == place.path &&
            note.moment.of_job >= books_.job_save_at_start();
   };
-  if (!file.copy || (place.all.contains(file.last.stamp.notebook) &&
-                     books_.has_had(place.path, file.last.stamp) &&
-                     std::ranges::any_of(place.book->of_others(), is_later_write)))
+  if (!file.copy || file.is_prefix ||
+      (place.all.contains(file.last.stamp.notebook) &&
+       books_.has_had(place.path, file.last.stamp) &&
+       std::ranges::any_of(place.book->of_others(), is_later_write)))
     return std::nullopt;
   if (file.is_partial) return file.others_version;
   return file.copy->bytes();
 }
 
-void WrittenFiles::put_copy(const std::string& path, const File& file, std::string_view bytes,
-                            Need need) {
+void WrittenFiles::put_copy(const std::string& path, const File& file, std::string_view bytes) {
   const Place place = books_.open(real_path(path));
   undo_.note_before({kCreate, path}, place);
   undo_.note_before({kResize, path}, place);
   undo_.sync(place.all);
   const mode_t mode = file.last.after.mode & ACCESSPERMS;
   std::filesystem::create_directories(folder_of(place.path));
-  constexpr int kFlags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
-  Descriptor out = need == Need::kCertain ? Descriptor(::open(path.c_str(), kFlags, mode))
-                                          : open_unseen(path, kFlags);
+  input_socket::Path unused;
+  input_socket::ask(input_socket::Act::kWrite, AT_FDCWD, path.c_str(),
+                    {O_WRONLY | O_CREAT | O_TRUNC}, unused);
+  Descriptor out = open_unseen(path, O_WRONLY | O_CREAT | O_TRUNC);
   if (!out && errno == EACCES) out = open_despite_mode(path, O_WRONLY | O_TRUNC);
   if (out) ::fchmod(out.get(), mode);
   if (!out || write_at(out, 0, bytes) < 0) checked(-1, "cannot write " + path);
+  write_notice::tell_of_copy(out.get());
   sync_path(path);
   sync_path(folder_of(place.path));
   undo_.note_changes_made();
-  if (need == Need::kPossible) write_notice::tell_of_copy(out.get());
 }
 
 bool WrittenFiles::bring(const std::string& path) {
@@ -426,7 +448,7 @@ bool WrittenFiles::bring(const std::string& path) {
   } else {
     if (!copy) return false;
     if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
-    put_copy(path, file, *copy, Need::kCertain);
+    put_copy(path, file, *copy);
     require_no_namesake();
   }
   place.book->set_has(real, file.last.stamp.moment, true);

@@ -56,7 +56,7 @@ class WrittenFiles {
   void fields_since_0_4(auto& archive) {
     archive(removed_, links_);
     for (auto& [path, file] : files_)
-      archive(file.surveyed, file.is_partial, file.others_version, file.as_found);
+      archive(file.surveyed, file.is_partial, file.others_version, file.as_found, file.is_prefix);
   }
 
  private:
@@ -76,6 +76,7 @@ class WrittenFiles {
     std::optional<std::string> others_version;  // in its place, if that is small
 
     std::optional<Digest> as_found;  // its beginning, if the rank has not written it
+    bool is_prefix = false;          // `copy` has yet to reach the file's end
   };
 
   void note_content(File& file, const Change& change, const Outcome& outcome);
@@ -86,12 +87,11 @@ class WrittenFiles {
   bool is_away(const std::string& path, const File& file);
   void repeat_removals();
   void mend_snapshot(const std::string& path, File& file);
-  void rename(const std::string& from, const std::string& to, const Stamp& stamp);
+  void rename(const std::string& from, const std::string& to, const Outcome& outcome);
   bool is_as_the_job_left_it(const std::string& path, const File& file);
   bool is_users_copy(const Place& place, const File& file, bool has_copy) const;
   std::optional<std::string_view> whole_copy(const Place& place, const File& file) const;
-  enum class Need : bool { kPossible, kCertain };
-  void put_copy(const std::string& path, const File& file, std::string_view bytes, Need need);
+  void put_copy(const std::string& path, const File& file, std::string_view bytes);
 
   AddressSpace& memory_;
   Notebooks& books_;

@@ -62,10 +62,22 @@ void Host::run() try {
   rounds_.begin();
   books_.begin();
   disk_.restore(core::last_observed(worker_).has_value());
+  share_variables_with_commands();
   begin_superstep();
   threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
 } catch (const std::exception& error) {
   fail(error.what());
+}
+
+void Host::share_variables_with_commands() {
+  for (const auto& [name, value] : variables_) ::setenv(name.c_str(), value.c_str(), 1);
+  if (!variables_.empty()) return;
+  for (char** next = environ; *next != nullptr; ++next) {
+    const std::string variable = *next;
+    const std::string name = variable.substr(0, variable.find('='));
+    if (name != variable && !name.starts_with("POLDER_") && name != "LD_PRELOAD")
+      variables_[name] = variable.substr(name.size() + 1);
+  }
 }
 
 std::string Host::save() {

@@ -29,7 +29,7 @@ class Host {
     fields_of_0_4(archive, [&] { archive(files_); });
     books_.fields_since_0_4(archive);
     disk_.fields_since_0_4(archive);
-    archive(mapped_, outbox_);
+    archive(mapped_, outbox_, variables_);
   }
 
   std::string save();
@@ -44,6 +44,7 @@ class Host {
   [[noreturn]] void fail(const std::string& message);
   void report_crash(int signal, Address instruction);
 
+  void share_variables_with_commands();
   void send_outbox();
   void let_threads_go_on();
   void await_threads();
@@ -67,6 +68,7 @@ class Host {
   ProcessCalls process_calls_{memory_, code_, threads_, files_, mapped_, log_};
   Rounds rounds_{job_, [this] { return streams_.take_lines(); }};
 
+  std::map<std::string, std::string> variables_;  // that the program began with, but for Polder's
   Address board_ = 0;
   Address outbox_ = 0;
   Activity activity_ = 0;           // in this superstep

@@ -13,6 +13,7 @@ namespace polder::write_notice {
 // Paths under /proc. Without them, the calls below do nothing.
 inline constexpr const char* kPipeVariable = "POLDER_WRITES";
 inline constexpr const char* kPageVariable = "POLDER_POSITION";
+inline constexpr const char* kCollectsVariable = "POLDER_COLLECTS";  // not empty under --collect
 // Under an MPI program's command, a file to which each path is appended too, with a zero after it.
 inline constexpr const char* kListVariable = "POLDER_WRITTEN_NAMES";
 

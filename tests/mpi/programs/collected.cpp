@@ -16,6 +16,16 @@ void take_turns_and_run_a_command() {
   must(std::system("true") == 0);
 }
 
+void take_turns_and_look() {
+  take_turns();
+  must(access("results/warning", F_OK) == 0 || rank == 0);
+}
+
+void pack_in_the_background() {
+  mkdir("results", 0700);
+  if (rank == 1) must(std::system("(printf begun; sleep 3; printf ended) > results/packed &") == 0);
+}
+
 // They write as fast as they can, so some files are always newer than their agent's last notice.
 void frames() {
   mkdir("results", 0700);
@@ -32,5 +42,6 @@ void frames() {
 
 int main(int count, char** words) {
   return run_case(count, words,
-                  {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(frames)});
+                  {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
+                   CASE(pack_in_the_background), CASE(frames)});
 }

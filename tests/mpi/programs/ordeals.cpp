@@ -114,6 +114,27 @@ void merges_large_parts() {
   if (rank == 0) put("part2", "b"), must(std::system("ls part* > all") == 0), say(get("all"));
 }
 
+void overwrites_as_fortran_does() {
+  const int file = open("large", O_RDWR | O_CREAT, 0600);
+  if (rank == 0) put(file, "head"), must(ftruncate(file, 4) == 0);
+  gate("fault");
+  if (rank == 0) put(file, "tail"), say(get("large"));
+}
+
+void renames_its_folder() {
+  if (rank == 0) mkdir("current", 0700), put("current/log", "first");
+  gate("start");
+  if (rank == 0) must(rename("current", "done") == 0 && mkdir("current", 0700) == 0);
+  gate("fault");
+  if (rank == 0) put("current/log", "second", O_APPEND), say(get("current/log"));
+}
+
+void passes_on_a_variable() {
+  gate("fault");
+  if (rank == 0)
+    must(std::system("printf $LATE > seen") == 0), say(std::getenv("LATE") + get("seen"));
+}
+
 void hands_over() {
   if (rank == 0) put("state", "first");
   gate("start");
@@ -405,6 +426,9 @@ int main(int count, char** words) {
                    CASE(finds_its_folder_made),
                    CASE(merges_its_parts),
                    CASE(merges_large_parts),
+                   CASE(overwrites_as_fortran_does),
+                   CASE(renames_its_folder),
+                   CASE(passes_on_a_variable),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

@@ -17,7 +17,7 @@ All but the last were judged on paper.
 | keep them with the partner, or in the control store | Neither knows whether two hosts see the same folder. Inode numbers do not tell either, as hosts from one image have equal ones. |
 | make every change only once, whoever else writes | The simplest rule, and free of races. But pod-mates that pass values through one file would read its last version in a replay, a file that a power cut has emptied would stay empty, and programs that count on a repeat would change. |
 | a locked log for each name | A paused or dead host would hold the lock, and 4,096 writers of one file would queue for it in a calm job. |
-| **each agent appends notes to a file of its own, on the mount that it changes** | Chosen. It needs no lock, a calm job never reads it, and a host sees the notes on exactly the files that it sees. |
+| **each agent appends notes to a file of its own, on the mount that it changes** | Chosen. It needs no lock, a calm job seldom reads it, and a host sees the notes on exactly the files that it sees. |
 
 ## The rule
 
@@ -47,7 +47,7 @@ The first rule looked only at other pods' later changes. Testing by a model brok
 | Files and notes are synced before a save. | |
 
 We again weighed making every change only once. It would break pod-mates that pass values through one name, and static tools that read a scratch file, so a pod's own files with several versions are still written again.
-The host of an MPI program had passed through this rule by oversight, on top of its own. It is now exempt.
+The host of an MPI program had passed through this rule by oversight, on top of its own. It now says that it keeps its own order.
 
 ## The race that is left
 
@@ -76,7 +76,7 @@ So a superstep that changes a file costs 0.3 to 0.5 ms more, for two appends and
 
 ## What is left
 
-- [A pod-mate cannot read a shadow](bugs/replay-cannot-enter-list-or-share-its-shadows.md), [a resume doubles appends](bugs/shared-log-gets-lines-twice-after-a-drain-or-a-resume.md), and [Python's buffers are not flushed](bugs/stop-or-drain-loses-the-buffered-records-of-an-open-file.md).
+- [A pod-mate cannot read a shadow](bugs/replay-cannot-enter-list-or-share-its-shadows.md).
 - A rename is not taken back if its source's name is used again, as in a rotation. An open shadow does not follow such a rename either. Both are from reading.
 - Notes that a user has deleted are not missed, and saves of 0.4.0 have none. The way back then writes every file again, as 0.4.0 did.
 - The C library's `glob` and `fdopendir` list a real folder without the shadows in it.

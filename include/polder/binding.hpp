@@ -2,6 +2,7 @@
 // made of.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "polder/core.hpp"
@@ -15,6 +16,10 @@ void describe_next_element(Worker& worker, std::string description);
 // For a binding that saves the program's variables itself. Each save calls `fill`, after its
 // superstep's views have ended, and holds what that returns. It may throw UsageError.
 void keep_in_saves(Worker& worker, std::function<std::string()> fill);
+
+// For a language whose files have buffers of their own. Of the descriptors that it is given,
+// `flush` flushes and returns those of its files. A restart puts them back at their saved places.
+void flush_before_saves(std::set<int> (*flush)(const std::set<int>& descriptors));
 
 // What `fill` gave for the save that this worker starts from. None if that save had no `fill`.
 std::optional<std::string> saved_blob(Worker& worker);

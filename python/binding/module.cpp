@@ -10,6 +10,7 @@
 #include "polder/zarr.hpp"
 #include "sets.hpp"
 #include "stencil.hpp"
+#include "streams.hpp"
 #include "values.hpp"
 #include "worker.hpp"
 
@@ -274,6 +275,7 @@ void bind_zarr(py::module_& module) {
 
 PYBIND11_MODULE(_core, module) {
   polder::core::read_kinds = polder::core::kAllReadKinds;
+  polder::core::flush_before_saves(flush_files);
   py::register_exception<UsageError>(module, "Error", PyExc_RuntimeError);
   py::class_<Worker> worker(module, "Worker");
   worker.def(py::init<>());

@@ -4,8 +4,10 @@
 
 #include "image/files/command.hpp"
 #include "image/job/host.hpp"
+#include "os/ipc/input_socket.hpp"
 
 int main(int count, char** words) {
+  polder::input_socket::keep_own_order_of_changes();
   if (count == 5 && std::string_view(words[1]) == polder::image::kMinderOption)
     return polder::image::mind_command(words[2], words[3], words[4]);
   if (count < 3) {

@@ -1,7 +1,8 @@
 """Ways in which programs handle files. Each is called for every rank at each of the MOMENTS.
 
 As a program, it runs the habits that its arguments name, each in a folder of that name. Ranks 0 to
-2 are one pod, and 3 to 5 the other. The save comes before superstep 4, and the fault in 7.
+2 are one pod, and 3 to 5 the other. The save comes before superstep 4, and the fault in 7,
+whose rest is "late".
 """
 
 import ctypes
@@ -13,15 +14,15 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import BinaryIO, Union
+from typing import IO, Any, Union
 
 Moment = Union[int, str]
 Habit = Callable[[Path, Moment, int], None]
 
-MOMENTS: list[Moment] = ["before", 0, 1, "between", 2, 3, 4, 5, 6, 7, "after"]
+MOMENTS: list[Moment] = ["before", 0, 1, "between", 2, 3, 4, 5, 6, 7, "late", "after"]
 HABITS: dict[str, Habit] = {}
 open_files: dict[Path, int] = {}
-streams: dict[Path, BinaryIO] = {}
+streams: dict[Path, IO[Any]] = {}
 
 
 def habit(function: Habit) -> Habit:
@@ -245,6 +246,38 @@ def buffers_its_rows(out: Path, now: Moment, rank: int) -> None:
 
 
 @habit
+def prints_rows_under_a_head(out: Path, now: Moment, rank: int) -> None:
+    for mode in "w", "w+":
+        path = out / f"{mode}-{rank}.csv"
+        if now == "before":
+            streams[path] = path.open(mode)
+        print(now, "\N{DEGREE SIGN}", file=streams[path])
+        if now == "after":
+            streams[path].close()
+
+
+@habit
+def prints_rows_by_c(out: Path, now: Moment, rank: int) -> None:
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    path = out / str(rank)
+    if now == "before":
+        open_files[path] = libc.fopen(bytes(path), b"w")
+    libc.fputs(f"{now}\n".encode(), ctypes.c_void_p(open_files[path]))
+    if now == "after":
+        libc.fclose(ctypes.c_void_p(open_files[path]))
+
+
+@habit
+def reads_back_a_blind_edit(out: Path, now: Moment, rank: int) -> None:
+    if now == rank:
+        file = os.open(out / "table", os.O_WRONLY | os.O_CREAT)
+        os.pwrite(file, b"%d" % rank, rank)
+        os.close(file)
+        assert (out / "table").read_text().startswith("012345"[: rank + 1])
+
+
+@habit
 def leaves_a_note_for_a_mate(out: Path, now: Moment, rank: int) -> None:
     if (now, rank) == (4, 3):
         (out / "note").write_text("3.1")
@@ -258,6 +291,13 @@ def leaves_a_note_for_a_mate(out: Path, now: Moment, rank: int) -> None:
 def logs_in_turn(out: Path, now: Moment, rank: int) -> None:
     if now == rank:
         append(out / "log", now)
+
+
+@habit
+def logs_on_both_sides_of_the_fault(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) in [(0, 0), (7, 3), ("late", 3)]:
+        append(out / "log", now)
+        append(out / "log", "again")
 
 
 def act(names: Iterable[str], out: Path, now: Moment, rank: int) -> None:
@@ -281,6 +321,7 @@ def main() -> None:
                 Path(f"../arrived-{os.getpid()}").touch()
                 while not os.path.exists("../go"):
                     time.sleep(0.01)
+                act(names, Path(), "late", job.rank)
         act(names, Path(), "after", job.rank)
 
 

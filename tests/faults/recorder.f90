@@ -3,17 +3,21 @@ program recorder
   use polder
   implicit none
   type(polder_step) :: step
-  integer :: unit
+  integer :: unit, rows
   character(9) :: name
   logical :: may_go
 
   call polder_start()
   write (name, '(a, i1)') 'series-', polder_rank()
   open (newunit=unit, file=name, status='replace', access='direct', form='formatted', recl=1)
+  write (name, '(a, i1)') 'rows-', polder_rank()
+  open (newunit=rows, file=name, status='replace')
+  write (rows, '(a)') 'head'
   step = polder_loop(6)
   do while (polder_next(step))
     write (name, '(i1)') step%number
     write (unit, '(a1)', rec=step%number + 1) name
+    write (rows, '(i1)') step%number
     do while (step%number == 5)
       inquire (file='go', exist=may_go)
       if (may_go) exit
@@ -21,5 +25,6 @@ program recorder
     end do
   end do
   close (unit)
+  close (rows)
   call polder_finish()
 end program

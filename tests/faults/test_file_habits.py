@@ -1,5 +1,6 @@
 """After a fault, each habit must have left the files that it leaves without Polder."""
 
+import os
 import shutil
 
 import pytest
@@ -8,10 +9,10 @@ from faults import file_habits
 from faults.file_habits import MOMENTS
 from faults.test_power_cuts import mount_disks  # noqa: F401
 from languages.test_fortran import build
-from local_cluster import SANITIZER, run, wait_until
+from local_cluster import BUILD, SANITIZER, run, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
-OPEN = {"leaves_a_note_for_a_mate": "crash", "buffers_its_rows": "crash", "logs_in_turn": "resume"}
+OPEN = {"leaves_a_note_for_a_mate": "crash"}
 HABITS = [name for name in file_habits.HABITS if name not in OPEN]
 # A resume makes every change since its save again.
 RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
@@ -146,15 +147,30 @@ def test_all_ranks_may_send_their_standard_output_to_one_file(trial, redirection
 
 
 @pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build of the library")
-def test_a_save_flushes_the_units_of_fortran(start_job, tmp_path, monkeypatch):
+@pytest.mark.parametrize("language", ["fortran", "c++"])
+def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, language):
     monkeypatch.chdir(tmp_path)
-    words = "--shape 3 --local 3 --save-every job=4", build(tmp_path, "tests/faults/recorder.f90")
+    program = BUILD / "bin/streamer"
+    if language == "fortran":
+        program = build(tmp_path, "tests/faults/recorder.f90")
+    words = "--shape 3 --local 3 --save-every job=4", program
     first = start_job(*words)
     first.wait_for(lambda now: now["saved"] == 4)
     first.kill()
     (tmp_path / "go").touch()
     assert start_job(*words, directory=first.directory).finish().status == 0
     assert [(tmp_path / f"series-{rank}").read_text() for rank in range(3)] == ["012345"] * 3
+    for rank in range(3):
+        assert (tmp_path / f"rows-{rank}").read_text() == "head\n0\n1\n2\n3\n4\n5\n"
+
+
+def test_a_resume_writes_the_lines_that_a_log_has_lost(trial):
+    trial.prepare(["logs_in_turn"])
+    trial.start()
+    trial.job.kill()
+    os.truncate(trial.path / "out/logs_in_turn/log", len("0\n1\n2\n3\n4\n"))
+    trial.start()
+    trial.finish()
 
 
 @pytest.mark.xfail(strict=True, reason="see What is left, in journal/replayed-changes.md")

@@ -334,7 +334,27 @@ def test_a_superstep_that_runs_again_brings_back_no_file(folder):
     assert folder.finish() == {"map": "a map"}
 
 
-@pytest.mark.xfail(strict=True, reason="a closed boundary orders no first execution")
+def test_a_replay_copies_no_file_that_it_only_writes(folder):
+    (folder.path / "out/table").write_text("." * 2**20)
+    body = """
+        for step in job.supersteps(3):
+            if (step.number, job.rank) in [(0, 3), (1, 0)]:
+                _table = os.open("table", os.O_WRONLY)
+                os.pwrite(_table, b"%d" % step.number, 0)
+                _dots = Path(f"/proc/self/fd/{_table}").read_text().count(".")
+                os.write(2, b"holds %d\\n" % _dots)
+                os.close(_table)
+            if step.number == 2:
+                gate("go")
+    """
+    job = folder.start(body)
+    folder.await_gate("go")
+    folder.crash()
+    folder.open("go")
+    assert folder.finish() == {"table": "1".ljust(2**20, ".")}
+    assert "holds 0" in job.stderr
+
+
 def test_the_later_write_stands_behind_a_closed_boundary(folder):
     body = """
         job.array("row", (6,), np.int8, halo=1, access=polder.Access.CLOSED)

@@ -20,7 +20,6 @@ SOMETIMES = {
     "damaged-ledger-lets-a-resume-mix-two-inputs",
     "hot-start-stopped-while-loading-needs-its-state-despite-a-save",
     "kept-local-of-a-returned-function-ends-in-a-segfault",
-    "replay-copies-a-shared-file-for-every-edit",
 }
 
 # These are fixed, and have no other test.

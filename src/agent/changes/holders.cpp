@@ -40,6 +40,15 @@ std::map<int, std::string> written_by(pid_t process) {
   return names;
 }
 
+std::set<pid_t> children_of(pid_t process) {
+  std::set<pid_t> found;
+  for (const fs::path& thread : entries_of(process, "task")) {
+    std::ifstream children(thread / "children");
+    for (pid_t child = 0; children >> child;) found.insert(child);
+  }
+  return found;
+}
+
 }  // namespace
 
 std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others) {
@@ -54,10 +63,7 @@ std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> oth
     holders[name] =
         std::max(holders[name], descriptor > STDERR_FILENO ? Holder::kWorker : Holder::kOther);
   }
-  for (const fs::path& thread : entries_of(worker, "task")) {
-    std::ifstream children(thread / "children");
-    for (pid_t child = 0; children >> child;) others.insert(child);
-  }
+  others.merge(children_of(worker));
   others.erase(worker);
   for (const pid_t other : others) {
     for (const auto& [descriptor, name] : written_by(other)) {
@@ -71,6 +77,11 @@ std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> oth
 bool is_writing(pid_t process, const std::string& name) {
   return std::ranges::any_of(written_by(process),
                              [&](const auto& one) { return one.second == name; });
+}
+
+bool has_child_writing(pid_t process, const std::string& name) {
+  return std::ranges::any_of(children_of(process),
+                             [&](pid_t child) { return is_writing(child, name); });
 }
 
 // The kernel refuses a lease on such a file, and NFS on most. The default signal for a lease's end

@@ -265,6 +265,49 @@ Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
   return needs_order && is_followed(notes) ? kSpoilt : kMakeIt;
 }
 
+bool Judge::holds_append(const std::string& name, std::uint64_t number, std::uint64_t size) const {
+  const Notes& notes = notebook_.notes_on(name);
+  const auto is_of_other_pod = [&](const Author& author, const Note& note) {
+    return !is_mate(author.rank) && note.has_written;
+  };
+  const auto empties_again = [&](const Author& author, const Note& note) {
+    const Moment* const end = end_of_standing(author);
+    return (note.replaced && end != nullptr && note.replaced->boundaries >= end->boundaries) ||
+           std::ranges::any_of(note.repeated_from,
+                               [](const auto& from) { return from.second == 0; });
+  };
+  const auto holds = [&](const Author& author, const Note& note) {
+    // As by a power cut. What has been appended since may hide that.
+    const auto has_found_it_cut = [&](const Author& other, const Note& theirs) {
+      return other.run > author.run &&
+             theirs.least_size_found.value_or(size) < note.last_append.size_left;
+    };
+    return author.rank == worker_.rank && note.holder == Holder::kNobody &&
+           (author.run == run_.id || !run_.may_differ) && note.first.stretch <= moment_.stretch &&
+           note.last_append >= Append{moment_.stretch, number} &&
+           note.last_append.size_left <= size && !any(notes, has_found_it_cut);
+  };
+  return !worker_.has_observed && !worker_.is_on_way_back && any(notes, holds) &&
+         any(notes, is_of_other_pod) && !any(notes, empties_again);
+}
+
+bool Judge::is_replaced_ahead(const std::string& name) const {
+  return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+    const bool may_have_moved_it = note.first_removal && !note.renamed_with.empty();
+    return author.run == run_.id && author.rank != worker_.rank && note.has_written &&
+           !may_have_moved_it && (!is_mate(author.rank) || note.made_in == worker_.view) &&
+           is_before(worker_.now, author.rank, note.replaced);
+  });
+}
+
+bool Judge::is_changed_behind(const std::string& name) const {
+  return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+    return author.run == run_.id && author.rank != worker_.rank && note.has_written &&
+           precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.now) &&
+           !notebook_.has_ended(author, note.last.stretch);
+  });
+}
+
 bool Judge::is_ahead(const std::string& name, bool counts_edits) const {
   const auto is_later = [&](const Author& author, const std::optional<Moment>& theirs) {
     if (author.rank == worker_.rank)

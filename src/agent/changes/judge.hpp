@@ -56,6 +56,15 @@ class Judge {
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;
 
+  // Whether a log of several pods, which now has this size, still holds this stretch's append of
+  // that number, from an execution that was interrupted or of an earlier run.
+  bool holds_append(const std::string& name, std::uint64_t number, std::uint64_t size) const;
+
+  // A closed boundary lets ranks run ahead. Whether one has replaced the file at a later position,
+  // and whether one that lags may just be changing it.
+  bool is_replaced_ahead(const std::string& name) const;
+  bool is_changed_behind(const std::string& name) const;
+
   // For reads. Whether the file has any change from after this moment, or one that is no edit, and
   // whether another rank may have changed it since an earlier moment.
   bool is_ahead(const std::string& name, bool counts_edits) const;

@@ -27,6 +27,9 @@ void Note::add(const Note& other) {
   }
   if (other.replaced && (!replaced || other.replaced->stretch > replaced->stretch))
     replaced = other.replaced;
+  last_append = std::max(last_append, other.last_append);
+  least_size_found = least(least_size_found, other.least_size_found);
+  has_read_back |= other.has_read_back;
   has_appended |= other.has_appended;
   has_written |= other.has_written;
   has_edited_within |= other.has_edited_within;

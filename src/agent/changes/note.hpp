@@ -38,6 +38,16 @@ enum class Holder : std::uint8_t {
   kOther,  // another process, or a standard stream. Neither could be led from a shadow to the file
 };
 
+// An opening to append, of which all bytes are in the file.
+struct Append {
+  Stretch stretch = 0;
+  std::uint64_t number = 0;  // among the rank's for that file in that stretch
+  std::uint64_t size_left = 0;
+
+  auto operator<=>(const Append&) const = default;
+  POLDER_FIELDS(stretch, number, size_left)
+};
+
 struct Note {
   Moment first;
   Moment last;
@@ -46,12 +56,15 @@ struct Note {
   std::optional<Stretch> first_removal;
   std::optional<std::uint64_t>
       size_left;  // at the end of the stretch `last`, if the file was there
+  Append last_append;
+  std::optional<std::uint64_t> least_size_found;
   Holder holder{};
   bool has_written = false;  // and not only removed
   bool has_appended = false;
   bool has_edited_within = false;  // in some stretch that did not make the file longer
   bool has_versions = false;       // it was replaced twice in one stretch
   bool has_consumed = false;       // it has read the file, and removed it in the same superstep
+  bool has_read_back = false;      // after an edit that could only write
   bool rests_on_observation = false;
   std::set<std::string> renamed_with;
   ViewNumber noted_in{};
@@ -64,7 +77,8 @@ struct Note {
   void add(const Note& other);  // in any order, and any number of times
   POLDER_FIELDS(first, last, replaced, first_in_loop, first_removal, size_left, holder, has_written,
                 has_appended, has_edited_within, has_versions, has_consumed, rests_on_observation,
-                renamed_with, noted_in, made_in, repeated_from)
+                renamed_with, noted_in, made_in, repeated_from, last_append, least_size_found,
+                has_read_back)
 };
 
 using Notes = std::map<Author, Note>;

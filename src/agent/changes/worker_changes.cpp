@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 #include <ranges>
+#include <thread>
 
 #include "agent/changes/holders.hpp"
 #include "model/errors.hpp"
@@ -18,6 +19,10 @@ using input_socket::Act;
 using write_notice::Page;
 
 constexpr int kMostLinks = 40;
+constexpr std::chrono::minutes kLargestClockError{5};  // of a file server
+// For a rank that lags: from its note to its opening, and to its closing.
+constexpr std::chrono::milliseconds kTimeToOpen{20};
+constexpr std::chrono::milliseconds kTimeToClose{500};
 
 // With no link in it. A link to a file that was removed still names that file.
 std::string name_of(fs::path path, int flags) {
@@ -91,6 +96,7 @@ Judge WorkerChanges::judge_of(const std::string& name) const {
 void WorkerChanges::read_page() {
   Page page;
   checked(::pread(page_.get(), &page, sizeof page, 0), "cannot read a worker's position");
+  if (page.stretch != execution_.now.stretch || execution_.is_on_way_back) appends_.clear();
   execution_.now = moment_in(page, context_.run.shape);
   execution_.is_on_way_back = page.is_way_back != 0;
   execution_.has_observed = page.has_observed != 0;
@@ -109,6 +115,15 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   const std::size_t key = std::hash<std::string_view>()(request.path.data());
   if (request.act == Act::kOpen) read_.insert(key);
   is_consuming_ = request.act == Act::kRemove && read_.contains(key);
+  if (request.ends_append()) {
+    end_append(request.path.data(), question.process);
+    return {};
+  }
+  if (!edited_blindly_.empty() &&
+      (request.act == Act::kOpen || request.renames() || (request.flags & O_ACCMODE) == O_RDWR)) {
+    const auto& read = request.renames() ? request.renamed : request.path;
+    note_if_read_back(name_of(shadows_.name_behind(read.data()), 0));
+  }
   // The removal of a tree begins with a look at its root.
   const bool may_change =
       request.writes() ||
@@ -226,9 +241,60 @@ bool WorkerChanges::would_lack_missed_file(const Change& change) {
   return false;
 }
 
-bool WorkerChanges::is_overtaken(const Change& change) {
+// Reading the notes takes a look at every agent's file, so new files and old ones go without.
+bool WorkerChanges::comes_too_late(const Change& change) {
+  const std::string& name = change.name;
+  const std::optional<FileStamp> stamp = stamp_of_link(name);
+  if (execution_.is_on_way_back || change.kind == Kind::kMake || !stamp || !stamp->is_file())
+    return false;
+  Notebook& notebook = context_.notebook_for(name);
+  const Notes& notes = notebook.notes_on(name);
+  const bool seems_own = notes.size() == 1 && notes.contains(author());
+  const Judge judge = judge_of(name);
+  if (replaces(change.kind) && stamp->changed > started_by_wall_ - kLargestClockError &&
+      (!seems_own || notebook.is_stale())) {
+    const Time began = Time::clock::now();
+    notebook.refresh();
+    while (judge.is_changed_behind(name) && !judge.is_replaced_ahead(name) &&
+           Time::clock::now() - began < (has_writer(name) ? kTimeToClose : kTimeToOpen)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      notebook.refresh();
+    }
+  }
+  return judge.is_replaced_ahead(name);
+}
+
+// The size first, as the note of whoever has added to it comes before that.
+bool WorkerChanges::is_append_made(const std::string& name) {
   if (!has_started_again()) return false;
+  const std::uint64_t size = fresh_stamp_of(name).value_or(FileStamp()).size;
+  const auto holds = [&] { return judge_of(name).holds_append(name, appends_.at(name), size); };
+  if (size == 0 || !holds()) return false;
+  context_.notebook_for(name).refresh();
+  return holds();
+}
+
+// A replay reads what the first execution has read.
+bool WorkerChanges::may_read_back(const std::string& name) const {
+  const Notes& notes = context_.notebook_for(name).notes_on(name);
+  const auto own = notes.find(author());
+  return own == notes.end() || own->second.has_read_back || !judge_of(name).is_repeat(name) ||
+         execution_.is_on_way_back;
+}
+
+void WorkerChanges::note_if_read_back(const std::string& name) {
+  if (edited_blindly_.erase(name) == 0) return;
+  Notebook& notebook = context_.notebook_for(name);
+  const auto own = notebook.notes_on(name).find(author());
+  if (own == notebook.notes_on(name).end() || own->second.has_read_back) return;
+  const Moment first = own->second.first;
+  notebook.add(name, author(), {.first = first, .last = first, .has_read_back = true});
+  context_.flush(notebook);
+}
+
+bool WorkerChanges::is_overtaken(const Change& change) {
   if (has_fresh_shadow(change.name)) return true;
+  if (!has_started_again()) return comes_too_late(change);
   if (execution_.is_on_way_back) {
     if (shadows_.current(change.name) != nullptr) return true;
     if (remade_.contains(change.name)) return false;
@@ -236,7 +302,8 @@ bool WorkerChanges::is_overtaken(const Change& change) {
   if (missed_ && would_lack_missed_file(change)) return true;
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
-  return verdict == Verdict::kOvertaken;
+  return verdict == Verdict::kOvertaken ||
+         (!judge_of(change.name).is_repeat(change.name) && comes_too_late(change));
 }
 
 // The note comes before the change, so no replay finds a file changed that has none.
@@ -265,6 +332,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   const Moment& now = execution_.now;
   Note note{.first = now,
             .last = now,
+            .least_size_found = size,
             .has_written = kind != Kind::kRemove,
             .has_appended = kind == Kind::kAppend,
             .has_versions =
@@ -281,6 +349,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   context_.flush(notebook);
   changed.notebook = &notebook;
   changed.process = process;
+  if (kind == Kind::kAppend) ++changed.open_appends;
   if (kind == Kind::kEdit && !changed.size_before_edit) changed.size_before_edit = size;
 }
 
@@ -303,7 +372,15 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
   if (stamp && !stamp->is_file() && !stamp->is_folder() && !S_ISLNK(stamp->mode)) return {};
   const bool is_too_large = change.kind == Kind::kEdit && !has_fresh_shadow(name) && stamp &&
                             stamp->size > kLargestShadowCopyBytes;
+  const bool can_read = (flags & O_ACCMODE) == O_RDWR;
+  if (change.kind == Kind::kAppend) ++appends_[name];
+  if (change.kind == Kind::kEdit && !can_read) edited_blindly_.insert(name);
   if (!is_overtaken(change)) {
+    if (change.kind == Kind::kAppend && is_append_made(name)) {
+      note_shadow(name, shadows_.copy(name, name, can_read));
+      shadows_.retire(name);  // the next append may be new
+      return shadows_.path_of(name);
+    }
     if (!stamp && (flags & (O_CREAT | O_TRUNC)) == 0) {
       if (auto file = follow_open_file(change, process)) return *std::move(file);
     }
@@ -322,8 +399,9 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
   } else if (has_last_version(name)) {
     is_whole = shadows_.current(name)->is_whole;
   } else {
-    const bool can_read = (flags & O_ACCMODE) == O_RDWR;
-    is_whole = shadows_.copy(name, name, can_read || (change.kind == Kind::kEdit && !is_too_large));
+    is_whole = shadows_.copy(
+        name, name,
+        can_read || (change.kind == Kind::kEdit && !is_too_large && may_read_back(name)));
     is_whole = is_whole && !judge_of(name).is_ahead(name, false);
   }
   note_shadow(name, is_whole);
@@ -432,6 +510,21 @@ void WorkerChanges::close_repeats(bool is_stretch_over) {
   }
 }
 
+void WorkerChanges::end_append(const std::string& name, pid_t process) {
+  const auto changed = changed_.find(name);
+  const std::optional<FileStamp> stamp = stamp_of(name);
+  if (changed == changed_.end() || !appends_.contains(name) || !stamp ||
+      is_writing(process, name) || has_child_writing(process, name) ||
+      --changed->second.open_appends != 0)
+    return;
+  const Moment& now = execution_.now;
+  Notebook& notebook = *changed->second.notebook;
+  notebook.add(
+      name, author(),
+      {.first = now, .last = now, .last_append = {now.stretch, appends_.at(name), stamp->size}});
+  context_.flush(notebook);
+}
+
 void WorkerChanges::end_stretch(pid_t worker) {
   close_repeats(true);
   if (const auto missed = std::exchange(missed_, {});
@@ -446,6 +539,8 @@ void WorkerChanges::end_stretch(pid_t worker) {
     notebooks.insert(changed.notebook);
     Note left{.first = now, .last = now, .holder = holders[name]};
     if (const auto stamp = stamp_of_link(name)) left.size_left = stamp->size;
+    if (appends_.contains(name) && left.size_left)
+      left.last_append = {now.stretch, appends_.at(name), *left.size_left};
     left.has_edited_within = changed.size_before_edit && left.size_left <= changed.size_before_edit;
     if (changed.notebook->notes_on(name).at(author()).last.stretch <= now.stretch)
       left.made_in = execution_.view;

@@ -46,6 +46,7 @@ class WorkerChanges {
     Notebook* notebook = nullptr;
     pid_t process = 0;
     bool is_replaced = false;
+    int open_appends = 0;
     std::optional<std::uint64_t> size_before_edit;
   };
 
@@ -68,6 +69,7 @@ class WorkerChanges {
   std::string look(const std::string& name, bool reads);
   std::string list(const std::string& folder);
   std::optional<std::string> follow_open_file(const Change& change, pid_t process);
+  void end_append(const std::string& name, pid_t process);
   void end_stretch(pid_t worker);
   void begin_stretch();
   bool sync(pid_t worker);  // returns whether it still holds a file
@@ -78,6 +80,10 @@ class WorkerChanges {
   void note_if_remade(const std::string& name);
   bool would_lack_missed_file(const Change& change);
   bool is_overtaken(const Change& change);
+  bool comes_too_late(const Change& change);
+  bool is_append_made(const std::string& name);
+  bool may_read_back(const std::string& name) const;
+  void note_if_read_back(const std::string& name);
   void note(const Change& change, pid_t process);
   bool has_fresh_shadow(const std::string& name) const;
   bool has_last_version(const std::string& name) const;  // in a shadow
@@ -86,6 +92,7 @@ class WorkerChanges {
   const Context& context_;
   Execution execution_;
   Time started_ = Time::clock::now();
+  FileTime started_by_wall_ = FileTime::clock::now();
   Descriptor page_;
   std::uint32_t moves_ = 0;
   Shadows shadows_;
@@ -95,6 +102,8 @@ class WorkerChanges {
   bool is_consuming_ = false;               // the present call removes one of those
   std::optional<std::string> missed_;       // a consumed file, by a listing in this stretch
   bool has_kept_result_ = false;            // that was made from it
+  std::map<std::string, std::uint64_t> appends_;  // how many this stretch has begun
+  std::set<std::string> edited_blindly_;          // and not read since
   std::set<Notebook*> taken_up_;
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;

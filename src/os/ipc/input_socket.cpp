@@ -160,6 +160,8 @@ void report_place(Place now) {
   if (set != nullptr) reinterpret_cast<void (*)(Place)>(set)(now);
 }
 
+void keep_own_order_of_changes() { ::unsetenv(kWorkerVariable); }
+
 void report_start() {
   report_loaded_code();
   Path unused;

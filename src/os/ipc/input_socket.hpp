@@ -96,6 +96,7 @@ struct Request {
   // Of kLoad: no other code needs it by name, so the program has loaded it itself.
   bool is_plug_in() const { return flags == kPlugIn; }
 
+  bool ends_append() const { return act == Act::kSetAttribute && flags == O_APPEND; }
   bool renames() const { return renamed[0] != '\0'; }
   bool writes() const { return renames() || (!looks(act) && (flags & O_ACCMODE) != O_RDONLY); }
 };
@@ -141,6 +142,10 @@ void report_loaded_code();
 
 // The same, for a worker that joins its job.
 void report_start();
+
+// For a worker that orders its changes to files itself. The agent then diverts none of them, nor of
+// the processes that it starts. Call it before any thread starts.
+void keep_own_order_of_changes();
 
 // Returns the address's length.
 socklen_t address_of(const char* name, sockaddr_un& address);

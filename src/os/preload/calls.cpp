@@ -7,7 +7,6 @@
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
-#include <sys/auxv.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -21,6 +20,7 @@
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
+#include "os/preload/appends.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
@@ -152,6 +152,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     }
     const bool is_diverted = file.is_copy() ? file.is_shadow() : file.path() != path;
     if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
+    note_if_appending(descriptor, flags);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
@@ -169,13 +170,6 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 
 // At once, so that a library has next to no time to change between its loading and its check.
 [[gnu::constructor]] void check_code() { polder::input_socket::report_loaded_code(); }
-
-// The host of an MPI program orders its changes to files itself, so the agent must divert none.
-[[gnu::constructor]] void exempt_image_host() {
-  const auto* path = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));  // NOLINT(*-to-ptr)
-  if (std::strcmp(::basename(path), "polder-image") == 0)
-    ::unsetenv(polder::input_socket::kWorkerVariable);
-}
 
 bool has_started = false;
 [[gnu::constructor]] void note_start() { has_started = true; }

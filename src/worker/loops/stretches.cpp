@@ -12,6 +12,7 @@
 namespace polder::worker {
 namespace {
 
+namespace fs = std::filesystem;
 using input_socket::Act;
 using write_notice::own_page;
 
@@ -23,10 +24,13 @@ bool tell_agent(Act act, int flags = 0) {
   return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer) == answer.data();
 }
 
-std::optional<std::string> file_of_shadow(const std::string& path) {
-  const std::size_t folder = path.find(input_socket::kShadowsFolder);
-  if (folder == path.npos) return std::nullopt;
-  return path.substr(path.find('/', path.find('/', folder) + 1));
+// A later run may have its working directory elsewhere.
+std::string name_of(const Stream& stream) {
+  const std::string file = file_of(stream.descriptor);
+  std::string name = file_of_shadow(file).value_or(file);
+  std::error_code removed;
+  const std::string here = fs::current_path(removed) / "";
+  return name.starts_with(here) ? name.substr(here.size()) : name;
 }
 
 // The agent answers with the file itself, once the replay has to write there.
@@ -37,8 +41,7 @@ void reopen_shadows() {
       map_anew(mapping, file, MAP_SHARED);
   }
   for (const int descriptor : writable_descriptors()) {
-    std::error_code closed;
-    const auto name = file_of_shadow(std::filesystem::read_symlink(path_of(descriptor), closed));
+    const auto name = file_of_shadow(file_of(descriptor));
     if (!name) continue;
     if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
   }
@@ -75,10 +78,33 @@ void note_arrival(const Position& position) {
   begin_stretch();
 }
 
-void sync_changed_files() {
-  if (!has_unsynced_files) return;
-  flush_streams();
-  has_unsynced_files = !tell_agent(Act::kEndStretch, O_SYNC);
+StreamPlaces sync_changed_files() {
+  StreamPlaces places;
+  if (!has_unsynced_files) return places;
+  for (const Stream& stream : flush_streams()) {
+    if (const std::int64_t place = stream.place(); place >= 0)
+      places[name_of(stream)].push_back(place);
+  }
+  has_unsynced_files = !tell_agent(Act::kEndStretch, O_SYNC) || !places.empty();
+  return places;
+}
+
+void return_streams_to(StreamPlaces places, const std::function<void()>& arrive) {
+  if (places.empty()) return arrive();
+  // What the way back has written must not land at the saved place.
+  std::vector<std::pair<Stream, std::string>> streams;
+  for (const Stream& stream : flush_streams()) streams.emplace_back(stream, name_of(stream));
+  arrive();
+  for (const auto& [stream, first_name] : streams) {
+    auto& left = places[places.contains(first_name) ? first_name : name_of(stream)];
+    if (left.empty()) continue;
+    // This host's disk may lack what was written, which must leave no hole.
+    std::error_code closed;
+    if (file_of_shadow(file_of(stream.descriptor)) ||
+        left.front() <= fs::file_size(path_of(stream.descriptor), closed))
+      stream.move_to(static_cast<std::int64_t>(left.front()));
+    left.erase(left.begin());
+  }
 }
 
 }  // namespace polder::worker

@@ -374,8 +374,11 @@ void Supersteps::prepare_save() {
 void Supersteps::save(const SavePoint& point) {
   const ScopedTimer stopwatch(agent_.spent().saving);
   refuse_stray_writes();
-  sync_changed_files();
   Snapshot state;
+  if (const StreamPlaces places = sync_changed_files(); !places.empty()) {
+    store_string(state[space_id(ControlSpace::kStreamPlaces)], encode(places).header,
+                 agent_.allocator());
+  }
   catalog_.save(state, agent_.prefaulted_memory());
   agent_.prefaulted_memory().clear();
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
@@ -426,7 +429,10 @@ void Supersteps::restore() {
   catalog_.restore(saved_state_);
   old_messages::restore(catalog_, saved_state_);
   restore_requests();
-  boundaries_.restore(std::move(saved_control_.boundaries), saved_state_);
+  const auto places = saved_state_.extract(space_id(ControlSpace::kStreamPlaces));
+  return_streams_to(
+      places ? decode<StreamPlaces>(load_string(places.mapped())) : StreamPlaces(),
+      [&] { boundaries_.restore(std::move(saved_control_.boundaries), saved_state_); });
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
     loops_.sights()[number] = std::move(saved_state_[space_id(SpaceKind::kSight, number)]);
   }

@@ -15,7 +15,8 @@ enum class ControlSpace : std::uint8_t {
   kFields,
   kFieldWrites,
   kPublishedKinds,
-  kOnDemand
+  kOnDemand,
+  kStreamPlaces
 };
 
 using polder::space_id;

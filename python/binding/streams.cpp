@@ -1,0 +1,53 @@
+#include "streams.hpp"
+
+#include <pybind11/pybind11.h>
+
+#include "polder/error.hpp"
+
+namespace polder::python {
+namespace {
+
+namespace py = pybind11;
+
+// Unlike isinstance(), this runs none of the program's code.
+bool is_a(py::handle object, const py::object& type) {
+  return PyObject_TypeCheck(object.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
+}
+
+// Only through the layers of open(). A flush of another, such as gzip's, would change its bytes.
+int descriptor_of(py::object file, const py::module_& io) try {
+  if (is_a(file, io.attr("TextIOWrapper"))) file = file.attr("buffer");
+  if (is_a(file, io.attr("BufferedWriter")) || is_a(file, io.attr("BufferedRandom")))
+    file = file.attr("raw");
+  return is_a(file, io.attr("FileIO")) ? file.attr("fileno")().cast<int>() : -1;
+} catch (const py::error_already_set&) {
+  return -1;  // it is closed or detached
+}
+
+}  // namespace
+
+std::set<int> flush_files(const std::set<int>& descriptors) {
+  std::set<int> flushed;
+  if (Py_IsInitialized() == 0) return flushed;
+  const py::gil_scoped_acquire lock;  // a stencil runs without it
+  try {
+    const py::module_ io = py::module_::import("_io");
+    const py::object base = io.attr("_IOBase");
+    for (const py::handle object : py::list(py::module_::import("gc").attr("get_objects")())) {
+      if (!is_a(object, base)) continue;
+      const int descriptor = descriptor_of(py::reinterpret_borrow<py::object>(object), io);
+      if (!descriptors.contains(descriptor)) continue;
+      try {
+        object.attr("flush")();
+        flushed.insert(descriptor);
+      } catch (const py::error_already_set& error) {
+        if (!error.matches(PyExc_ValueError)) throw;  // or another thread has just closed it
+      }
+    }
+  } catch (const py::error_already_set& error) {
+    throw UsageError(std::string("a save cannot flush an open file: ") + error.what());
+  }
+  return flushed;
+}
+
+}  // namespace polder::python

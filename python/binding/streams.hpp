@@ -1,0 +1,11 @@
+// Python keeps no list of its open files, so a save looks for them among all objects.
+#pragma once
+
+#include <set>
+
+namespace polder::python {
+
+// For core::flush_before_saves.
+std::set<int> flush_files(const std::set<int>& descriptors);
+
+}  // namespace polder::python

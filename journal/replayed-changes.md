@@ -76,7 +76,7 @@ So a superstep that changes a file costs 0.3 to 0.5 ms more, for two appends and
 
 ## What is left
 
-- [A pod-mate cannot read a shadow](bugs/replay-cannot-enter-list-or-share-its-shadows.md).
+- [A pod-mate cannot list a shadow](bugs/replay-cannot-enter-list-or-share-its-shadows.md).
 - A rename is not taken back if its source's name is used again, as in a rotation. An open shadow does not follow such a rename either. Both are from reading.
 - Notes that a user has deleted are not missed, and saves of 0.4.0 have none. The way back then writes every file again, as 0.4.0 did.
 - The C library's `glob` and `fdopendir` list a real folder without the shadows in it.

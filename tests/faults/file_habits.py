@@ -288,6 +288,15 @@ def leaves_a_note_for_a_mate(out: Path, now: Moment, rank: int) -> None:
 
 
 @habit
+def leaves_versions_for_a_mate(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) in [(4, 3), (6, 0)]:
+        (out / f"new-{now}").write_text(str(now))
+        (out / f"new-{now}").rename(out / "note")
+    if now in (5, 7) and rank == 4:
+        assert int(subprocess.check_output(["cat", out / "note"])) + 1 == now
+
+
+@habit
 def logs_in_turn(out: Path, now: Moment, rank: int) -> None:
     if now == rank:
         append(out / "log", now)

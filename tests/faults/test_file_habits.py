@@ -12,9 +12,8 @@ from languages.test_fortran import build
 from local_cluster import BUILD, SANITIZER, run, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
-OPEN = {"leaves_a_note_for_a_mate": "crash"}
-HABITS = [name for name in file_habits.HABITS if name not in OPEN]
-# A resume makes every change since its save again.
+HABITS = list(file_habits.HABITS)
+# A resume makes such appends since its save again.
 RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
 FILLING = ["fills_its_own_file", "clears_old_frames", "holds_a_file_that_is_renamed"]
 
@@ -170,17 +169,4 @@ def test_a_resume_writes_the_lines_that_a_log_has_lost(trial):
     trial.job.kill()
     os.truncate(trial.path / "out/logs_in_turn/log", len("0\n1\n2\n3\n4\n"))
     trial.start()
-    trial.finish()
-
-
-@pytest.mark.xfail(strict=True, reason="see What is left, in journal/replayed-changes.md")
-@pytest.mark.parametrize("name", OPEN)
-def test_a_habit_that_is_not_served_yet(trial, name):
-    trial.prepare([name])
-    trial.start()
-    if OPEN[name] == "crash":
-        trial.crash(1)
-    else:
-        trial.job.kill()
-        trial.start()
     trial.finish()

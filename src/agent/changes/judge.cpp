@@ -326,6 +326,24 @@ bool Judge::is_ahead(const std::string& name, bool counts_edits) const {
          });
 }
 
+bool Judge::is_only_in_shadows(const std::string& name) const {
+  const auto has_changed = [&](const Author& author, const Note& note) {
+    if (author.run != run_.id) return false;
+    if (is_mate(author.rank)) return note.noted_in == worker_.view;
+    return precedes(run_.shape, author.rank, note.first, worker_.rank, worker_.now) &&
+           !precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);
+  };
+  const auto has_moved = [&](const std::string& folder) {
+    return any(notebook_.notes_on(folder), [&](const Author& author, const Note& note) {
+      return note.replaced &&
+             (is_mate(author.rank) ? note.replaced->stretch >= worker_.start.stretch
+                                   : has_changed(author, note));
+    });
+  };
+  return !any(notebook_.notes_on(name), has_changed) &&
+         std::ranges::none_of(folders_above(name), has_moved);
+}
+
 // Only a name that was used once tells which bytes are meant.
 bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
   const Notes& sources = notebook_.notes_on(rename.from);

@@ -70,6 +70,9 @@ class Judge {
   bool is_ahead(const std::string& name, bool counts_edits) const;
   bool has_other_change_since(const std::string& name, const Moment& earlier) const;
 
+  // Whether every change from `start` to now was this pod's, and has gone to a shadow.
+  bool is_only_in_shadows(const std::string& name) const;
+
   // Whether this pod's supersteps before `start` may have written to it.
   bool is_filled(const std::string& name) const;
 

@@ -11,6 +11,7 @@
 #include "model/codec.hpp"
 #include "os/files/entry_log.hpp"
 #include "os/files/files.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::changes {
 namespace {
@@ -158,7 +159,9 @@ bool Notebook::read_news(const fs::path& file) {
 
 void Notebook::refresh() {
   const Time began = Time::clock::now();
-  const auto is_read = [&](const fs::path& file) { return file == own_file_ || read_news(file); };
+  const auto is_read = [&](const fs::path& file) {
+    return file == own_file_ || file.filename() == input_socket::kShadowsFolder || read_news(file);
+  };
   while (!std::ranges::all_of(list_directory(folder_), is_read)) {
   }
   refreshed_ = began;
@@ -183,6 +186,13 @@ bool Notebook::any_within(const std::string& folder,
     if (test(at->second)) return true;
   }
   return false;
+}
+
+Versions Notebook::versions_of(const std::string& name, std::uint64_t run, Pod pod,
+                               ViewNumber view) const {
+  const std::size_t key = std::hash<std::string>()(fs::path(name).lexically_relative(base_));
+  return Versions(folder_ / input_socket::kShadowsFolder /
+                  fmt::format("{:x}-{}-{}-{:x}", run, index(pod), index(view), key));
 }
 
 bool Notebook::has_ended(const Author& author, Stretch stretch) const {

@@ -7,6 +7,7 @@
 
 #include "agent/changes/note.hpp"
 #include "agent/changes/unsynced.hpp"
+#include "agent/changes/versions.hpp"
 #include "os/files/file_stamp.hpp"
 #include "protocol/timer.hpp"
 
@@ -41,6 +42,8 @@ class Notebook {
   const Notes& notes_on(const std::string& name) const;
   bool any_within(const std::string& folder, const std::function<bool(const Notes&)>& test) const;
   bool has_ended(const Author& author, Stretch stretch) const;
+
+  Versions versions_of(const std::string& name, std::uint64_t run, Pod pod, ViewNumber view) const;
 
  private:
   struct Entry {

@@ -128,8 +128,10 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   const bool may_change =
       request.writes() ||
       ((request.act == Act::kStatLink || request.act == Act::kList) && has_started_again());
-  if (!may_change && request.act < Act::kEndStretch && shadows_.is_unused()) return {};
+  const bool is_plain = !may_change && request.act < Act::kEndStretch && shadows_.is_unused();
+  if (is_plain && (execution_.view == ViewNumber{} || !looks(request.act))) return {};
   read_page();
+  if (is_plain && execution_.is_on_way_back) return {};
   // A child does not know where the worker is.
   execution_.is_in_loop =
       request.place != input_socket::Place::kOutsideLoops ||
@@ -195,7 +197,41 @@ bool WorkerChanges::has_last_version(const std::string& name) const {
 void WorkerChanges::note_shadow(const std::string& name, bool is_whole) {
   shadows_.note(name, {judge_of(name).moment_of_changes(), moves_, is_whole});
   unsynced_.add(name);
+  if (versions_of(name).exist()) unshown_.insert(name);
   set_in_page(offsetof(Page, has_shadows), true);
+}
+
+Versions WorkerChanges::versions_of(const std::string& name) const {
+  const Run& run = context_.run;
+  return context_.notebook_for(name).versions_of(name, run.id, run.shape.pod_of(execution_.rank),
+                                                 execution_.view);
+}
+
+void WorkerChanges::show_shadows_to_mates() {
+  for (const std::string& name : std::exchange(unshown_, {})) {
+    const Shadow* const shadow = shadows_.current(name);
+    if (shadow == nullptr || execution_.view == ViewNumber{} ||
+        shadow->changed.stretch < execution_.start.stretch)
+      continue;
+    const std::string path = shadows_.path_of(name);
+    const std::optional<FileStamp> stamp = stamp_of_link(path);
+    const Versions versions = versions_of(name);
+    if (shadow->is_whole && stamp && stamp->is_file() && stamp->size <= kLargestShadowCopyBytes &&
+        judge_of(name).is_ahead(name, false)) {
+      versions.add(shadow->changed.stretch, path);
+    } else if (versions.exist()) {
+      versions.add(shadow->changed.stretch, std::nullopt);
+    }
+  }
+}
+
+std::optional<std::string> WorkerChanges::version_of_mate(const std::string& name) {
+  if (execution_.view == ViewNumber{} || execution_.is_on_way_back || has_last_version(name) ||
+      !versions_of(name).exist() || !judge_of(name).is_only_in_shadows(name))
+    return std::nullopt;
+  context_.notebook_for(name).refresh();
+  if (!judge_of(name).is_only_in_shadows(name)) return std::nullopt;
+  return versions_of(name).last_before(execution_.now.stretch);
 }
 
 void WorkerChanges::note_if_remade(const std::string& name) {
@@ -405,6 +441,7 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
     is_whole = is_whole && !judge_of(name).is_ahead(name, false);
   }
   note_shadow(name, is_whole);
+  if (change.kind == Kind::kReplace || change.kind == Kind::kMake) unshown_.insert(name);
   return change.kind == Kind::kRemove ? input_socket::kDone : shadows_.path_of(name);
 }
 
@@ -419,6 +456,7 @@ std::string WorkerChanges::rename(const std::string& from, const std::string& to
     if (missed_ && !judge_of(to).is_repeat(to)) note(arrival, process);
     note_shadow(
         to, keeps_source ? shadows_.move(from, to) && has_source : shadows_.copy(to, from, true));
+    unshown_.insert(to);
     if (keeps_source) {
       note_shadow(from, true);
     } else {
@@ -479,6 +517,7 @@ std::string WorkerChanges::list(const std::string& folder) {
 }
 
 std::string WorkerChanges::look(const std::string& name, bool reads) {
+  if (auto version = version_of_mate(name)) return *std::move(version);
   const Shadow* const shadow = shadows_.current(name);
   if (shadow == nullptr) return {};
   std::string path = shadows_.path_of(name);
@@ -559,6 +598,7 @@ void WorkerChanges::begin_stretch() {
     if (informed_judge_of(name).was_removed_for_good(name)) fs::remove(name, not_empty);
   }
   remade_.clear();
+  show_shadows_to_mates();
 
   std::vector<std::string> spent;
   for (const auto& [name, shadow] : shadows_.all()) {

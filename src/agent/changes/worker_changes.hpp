@@ -87,6 +87,9 @@ class WorkerChanges {
   void note(const Change& change, pid_t process);
   bool has_fresh_shadow(const std::string& name) const;
   bool has_last_version(const std::string& name) const;  // in a shadow
+  Versions versions_of(const std::string& name) const;
+  void show_shadows_to_mates();
+  std::optional<std::string> version_of_mate(const std::string& name);
   void note_shadow(const std::string& name, bool is_whole);
 
   const Context& context_;
@@ -104,6 +107,7 @@ class WorkerChanges {
   bool has_kept_result_ = false;            // that was made from it
   std::map<std::string, std::uint64_t> appends_;  // how many this stretch has begun
   std::set<std::string> edited_blindly_;          // and not read since
+  std::set<std::string> unshown_;  // shadows that have changed, and that pod-mates may read
   std::set<Notebook*> taken_up_;
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;

@@ -1,5 +1,8 @@
 // polder-flood: one worker of a forecast.
+#include <fstream>
+#include <polder/input.hpp>
 #include <polder/polder.hpp>
+#include <sstream>
 #include <utility>
 
 #include "cluster/forecast.hpp"
@@ -9,6 +12,18 @@
 
 namespace flood {
 namespace {
+
+// Without the cost of loading the readers.
+bool mentions_initial_state(const Options& options) {
+  polder::declare_input(options.scenario);
+  std::ostringstream text;
+  if (std::error_code error; is_regular_file(options.scenario, error))
+    text << std::ifstream(options.scenario).rdbuf();
+  const auto mentions = [](const std::string& words) {
+    return words.find("initial_state") != std::string::npos;
+  };
+  return mentions(text.str()) || std::ranges::any_of(options.settings, mentions, &Setting::key);
+}
 
 void run(polder::Job& job, Options options) {
   std::optional<Scenario> read;
@@ -35,6 +50,7 @@ void run(polder::Job& job, Options options) {
   };
   Commission commission{.problem = [&]() -> const Problem& { return scenario().problem; },
                         .is_read_from_files = !options.scenario.empty(),
+                        .may_be_hot_start = [&] { return mentions_initial_state(options); },
                         .exchange_every = options.exchange_every,
                         .frame_store = {options.out / "frames.zarr", describe},
                         .approve = approve};

@@ -231,6 +231,9 @@ class Worker {
   // must then observe nothing before its superstep's boundary.
   virtual void await_causes() = 0;
 
+  // Whether the save that this worker is on its way back to has an array or state of this name.
+  // None if there is no such save.
+  virtual std::optional<bool> save_declares(std::string_view name) = 0;
   virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
   virtual void inherit(ArrayId array) = 0;
   virtual void inherit(StateId state) = 0;

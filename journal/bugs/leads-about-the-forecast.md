@@ -12,3 +12,8 @@ They came from independent testing of the forecast, by a model, with no script t
 | An update was taken with no message | Fixed: a replay announces what is not yet in `forcing_used.csv` (`test_an_update_is_announced_though_the_editor_dies_as_it_records_it` in `tests/flood_files/test_daily_cycle.py`). A loss of rank 0 between writing that file and the message would still keep it silent |
 | Status 0 with no digest line after a late stop | The digest is an ordinary printed line, so this belongs with the lines across a resume. Not tried here |
 | A save of `b48aecc` is taken over with unchecked inputs, and rows up to two steps apart | That save holds no digests of inputs, nor the missing steps of those rows, so neither can be mended. Its water is kept (`tests/flood/test_old_save.py`) |
+| Water in deep pits swings for good | Not shown. In 24 drawn basins the worst swing was 0.51 m after 1,000 s, 12 mm after 4,000 s and 0.6 mm after 10,000 s (`tests/flood_physics/test_settling.py`) |
+| Small flows into very deep cells are rounded to zero | Shown, and left. The water waits at the brink, and none is lost. Beside a pit of 400 m it stood 1 cm deep, and 3 cm with a step of 0.003 s |
+| A drowned sill at 43 degrees passes 20% less | Not shown: 5% less, in a channel that passes 3.5% less without it |
+| A long culvert takes half an hour to reach its flow | Shown, and [open](long-culvert-is-slow-to-start.md) |
+| A line's discharge changes when the grid is turned | Only if an end lies just on a cell's centre, and so is moved to another corner: 5% in our try. Otherwise all four turns gave the same digits |

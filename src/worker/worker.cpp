@@ -143,6 +143,10 @@ Index Worker::writes_beside(StateId writes) {
   return sum;
 }
 
+std::optional<bool> Worker::save_declares(std::string_view name) {
+  return supersteps_.save_declares(name);
+}
+
 core::Saves Worker::saves() {
   return {.has_any = agent_.saves() > 0,
           .superstep = static_cast<Index>(index(boundaries_.position()[kJobLevel].superstep)),

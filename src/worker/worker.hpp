@@ -40,6 +40,7 @@ class Worker : public core::Worker {
   void will_write(const std::string& folder, core::StateId writes) override;
   Index writes_beside(core::StateId writes) override;
   core::Saves saves() override;
+  std::optional<bool> save_declares(std::string_view name) override;
   void settle_with(core::StateId writes,
                    std::function<void(Index, core::Settling)> settle) override;
   void await_causes() override;

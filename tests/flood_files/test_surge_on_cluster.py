@@ -133,9 +133,13 @@ def test_it_comes_through_newer_weather_crashes_and_a_resume(folder, start_job):
     # The status lags, so a copy of the job tells how far the save has come.
     options = f"{CLUSTER} --accept-changed-inputs"
     twin = shutil.copytree(job.directory, folder / "twin")
+    out = forecast(file)[-1]
+    left = shutil.copytree(out, folder / "left")
     probe = start_job(options, *forecast(live(1)), directory=twin)
     [now] = wait_until(lambda: re.findall(r"at (\S+) s, kept the old", probe.stderr), "its time")
     probe.kill()
+    shutil.rmtree(out)
+    left.rename(out)
 
     end = round(float(now)) + LONGEST_PERIOD + END
     job = start_job(options, *forecast(live(end)), directory=job.directory)
@@ -150,6 +154,43 @@ def test_it_comes_through_newer_weather_crashes_and_a_resume(folder, start_job):
     assert float(rows[-2]["opened"]) < 140
     balance = read_table(forecast(file)[-1] / "balance.csv")[-1]
     assert float(balance["in_pipes"]) > 100 > 1e4 * abs(float(balance["error"]))
+
+
+def test_live_pressure_a_river_and_an_outflow_come_through_a_plain_resume(folder, start_job):
+    def live(duration):
+        more = f"""outflow = [{{edge = "east", slope = 0.001, spillway = true}}]
+            inflow = [{{box = {at(2, 20) + at(6, 24)}, discharge = 300}}]"""
+        file = scenario(folder, "live", duration, more)
+        file.write_text(file.read_text().replace('"air.nc"', '"air.nc", live = true'))
+        return file
+
+    def rows(out, until=FAR_OFF):
+        table = read_table(out / "balance.csv") if (out / "balance.csv").exists() else []
+        return [row for row in table if float(row["time"]) <= until]
+
+    # It never ends, so its rows are compared.
+    file, air = live(FAR_OFF), folder / "air.nc"
+    weather, out = xarray.load_dataset(air, decode_times=False), forecast(file)[-1]
+    job = start_job(CLUSTER, *forecast(file))
+    wait_until(lambda: len(rows(out)) > 1, "the first rows")
+    offer(job, air, weather.assign(p=weather.p.where(weather.time < 1000)), "has no pressure")
+    offer(job, air, weather.assign(p=weather.p.copy(data=weather.p - 5)), "took the new air.nc")
+    crash(job, 1)
+    job.launcher.send_signal(signal.SIGTERM)
+    assert job.finish().status == 75
+    taken = re.findall(r"at (\S+) s, took the new", job.stderr)[-1]
+    later = max(float(taken), float(rows(out)[-1]["time"])) + 100
+    job = start_job(CLUSTER, *forecast(file), directory=job.directory)
+    wait_until(lambda: float(rows(out)[-1]["time"]) > later, "more rows")
+    job.kill()
+
+    until = float(rows(out)[-1]["time"])
+    again = forecast(live(until + LONGEST_PERIOD))[:-1]
+    assert run(*again, folder / "again", "--repeat", out / "forcing_used.csv").digest
+    assert rows(folder / "again", until) == rows(out)
+    weather.to_netcdf(air, engine="scipy")
+    assert run(*again, folder / "unchanged").digest
+    assert rows(folder / "unchanged", until) != rows(out)
 
 
 def test_a_hot_start_goes_on_as_one_long_run(folder, start_job):

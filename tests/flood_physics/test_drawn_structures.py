@@ -148,6 +148,14 @@ def test_a_wide_pump_keeps_its_ends_on_their_sides_of_a_dike_of_the_terrain(lab,
     check([near("drained", drained, 600, 0.001), conserved(out)])
 
 
+def test_no_strand_ends_on_the_uneven_top_of_a_dike(lab):
+    grid = Grid(40, 40, 2)
+    dike = np.select([grid.x == 39, grid.x == 41], [8.0, 9])
+    pump = {"from": [35, 35], "to": [46, 45], "discharge": 1, "width": 30}
+    out = lab.run(grid, terrain=dike, manning=0.03, initial_level=2, duration=600, pump=[pump])
+    check([near("drained", 4 * (2 - out.depth[:, :19]).sum(), 600, 0.001)])
+
+
 def test_a_pump_does_not_surge_when_the_step_shortens(lab):
     grid, bed = Grid(130, 30, 10), np.full((30, 130), np.nan)
     bed[2:7, :6] = -0.8
@@ -178,6 +186,21 @@ def test_a_drowned_culvert_is_steady(lab, draw):
 @pytest.mark.parametrize("width, fall", [(4.1, 0.069), (3, 0.01), (8, 0.05), (24, 0.1)])
 def test_a_drowned_culvert_feeds_no_seiche(lab, width, fall):
     check_drowned_culvert(lab, 1, width, fall)
+
+
+@pytest.mark.xfail(strict=True, reason="news of its outlet travels a cell in each step")
+def test_a_long_culvert_on_fine_cells_has_its_flow_in_ten_minutes(lab):
+    grid = Grid(330, 6, 1)
+    out = lab.run(
+        grid,
+        terrain=9.0 * (abs(grid.x - 165) < 148),
+        manning=0.03,
+        initial_level=2,
+        duration=600,
+        level=[{"edge": "west", "level": 2.3}, {"edge": "east", "level": 2}],
+        culvert=[{"from": [15.5, 3.5], "to": [315.5, 3.5], "diameter": 1}],
+    )
+    check([near("discharge", out.structure("culvert 1").values[-1], 0.68, 0.1)])
 
 
 def check_drowned_culvert(lab, cell, width, fall):

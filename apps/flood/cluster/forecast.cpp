@@ -237,6 +237,14 @@ Outline share_outline(polder::Job& job, const Commission& commission, bool leads
   return job.get(shared);
 }
 
+// That takes a boundary, at which a save would not yet have a hot start's water. A job that has a
+// save goes on as it began.
+bool is_outline_shared(const polder::Job& job, const Commission& commission) {
+  if (!commission.is_read_from_files) return false;
+  const std::optional<bool> has_shared = job.untyped().save_declares("outline");
+  return has_shared ? *has_shared : !commission.may_be_hot_start();
+}
+
 }  // namespace
 
 void run_forecast(polder::Job& job, const Commission& commission) {
@@ -244,7 +252,7 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   const auto old = migration::Predecessor::take_over(job, commission.problem,
                                                      commission.exchange_every, keeps_results);
   const bool leads_seat = std::ranges::count(job.untyped().seat_starts(), job.rank()) > 0;
-  const bool is_shared = commission.is_read_from_files && !old;
+  const bool is_shared = !old && is_outline_shared(job, commission);
   const Outline outline =
       is_shared ? share_outline(job, commission, leads_seat) : Outline::of(commission.problem());
   // Saved state comes back as it was.

@@ -20,6 +20,7 @@ using Approve = std::function<void(const Problem& problem, bool is_inherited)>;
 struct Commission {
   std::function<const Problem&()> problem;
   bool is_read_from_files = false;
+  std::function<bool()> may_be_hot_start = [] { return false; };  // quick, and alike on all
   std::optional<Index> exchange_every;
   OpenResults open_results;               // without it, nothing is kept but the state
   FrameStore frame_store;                 // used only if the problem asks for frames

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/river_slopes.hpp"
 
@@ -78,6 +79,16 @@ float drop_at(const Drain& drain, const scheme::Coefficients& step, float roughn
   });
 }
 
+// What a cell's depth has lost by rounding as the water moved.
+Volume rounded_away(const scheme::Coefficients& step, const WaterView& old, Index row,
+                    Index column) {
+  const auto moved = [&](const float* flow) { return scheme::moved_by(step, *flow); };
+  const float gain = (moved(old.east.at(row, column - 1)) - moved(old.east.at(row, column))) +
+                     (moved(old.south.at(row - 1, column)) - moved(old.south.at(row, column)));
+  const float before = *old.depth.at(row, column);
+  return volume_of(before) + volume_of(gain) - volume_of(before + gain);
+}
+
 }  // namespace
 
 void Drains::for_each_in(const Window& box, const auto& action) const {
@@ -95,12 +106,17 @@ void Drains::for_each_in(const Window& box, const auto& action) const {
 Volume Drains::drain(const scheme::Coefficients& step, const GroundView& ground,
                      const WaterView& old, const Plane<float>& depth, const Window& box) const {
   Volume lost = 0;
+  const float* last_rounded = nullptr;  // a cell may have several drains
   for_each_in(box, [&](const Drain& drain, Index row, Index column) {
     float& value = *depth.at(row, column);
     if (value < step.dry_depth) return;
     const float drop = drop_at(drain, step, ground.roughness_at(row, column), old, value);
     const float left = std::max(0.0F, value - drop);
     lost += volume_of(value) - volume_of(left);
+    // A depth is rounded as it rises past a power of two. A steady outlet can do that in every
+    // step.
+    if (std::ilogb(left) < std::ilogb(value) && std::exchange(last_rounded, &value) != &value)
+      lost += rounded_away(step, old, row, column);
     value = left;
   });
   return lost;

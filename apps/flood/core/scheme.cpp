@@ -12,4 +12,8 @@ float with_grain(float flow, float both_depths) {
   return kernel::HWY_NAMESPACE::with_grain<float>(flow, both_depths);
 }
 
+float moved_by(const Coefficients& step, float flow) {
+  return kernel::HWY_NAMESPACE::moved_by<float>(step, flow);
+}
+
 }  // namespace flood::scheme

@@ -140,8 +140,9 @@ struct Coefficients {
   float friction[3];  // g dt times a parabola that is within 0.062% of x^(-4/3) near 1
 };
 
-// Two of the scheme's functions for single values.
+// Some of the scheme's functions for single values.
 float drag_of(const Coefficients& step, float depth, float roughness);
 float with_grain(float flow, float both_depths);
+float moved_by(const Coefficients& step, float flow);
 
 }  // namespace flood::scheme

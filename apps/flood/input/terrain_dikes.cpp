@@ -128,7 +128,7 @@ double share_before_dike(const Segment& way, const Problem& problem) {
     const float top = highest.emplace_back(std::max({highest.back(), height, corner}));
     if (top - kLowestDike > std::max(highest[0], height))
       return std::min(
-          share_at(std::ranges::lower_bound(highest, top - kLowestDike) - highest.begin() - 1),
+          share_at(std::ranges::lower_bound(highest, (highest[0] + top) / 2) - highest.begin() - 1),
           1.0);
     last = cell;
   }

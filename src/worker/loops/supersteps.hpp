@@ -42,6 +42,10 @@ class Supersteps {
   std::optional<core::Predecessor> take_over(std::string_view name);
   void inherit(core::ArrayId array);
   void inherit(core::StateId state);
+  std::optional<bool> save_declares(std::string_view name) const {
+    if (!loops_.reentering()) return std::nullopt;
+    return std::ranges::count(names_in(saved_control_.declarations), name) > 0;
+  }
   std::vector<core::SavedState> saved_states() { return inherited_state().states(); }
   void inherit_if_saved(core::StateId state);  // does nothing outside a take-over
 

@@ -94,3 +94,6 @@ Ten fuzzers ran on three shared cores. `fuzz_scenario` found that a grid with on
 | `fuzz_flood_text` | 89,000 | `fuzz_scenario` | 34,000 |
 | `fuzz_grpc` | 2,749,000 | `fuzz_trunk` | 1,090,000 |
 | `fuzz_hosts` | 948,000 | `fuzz_units` | 45,000 |
+
+After further changes to the readers, five ran again for ten minutes each at idle priority on a busy host, and found nothing. `fuzz_logs`, which now also reads an agent's notes on
+changed files, saw 482,000 inputs, `fuzz_codec` 997,000, `fuzz_record` 77,000, `fuzz_scenario` 36,000 and `fuzz_flood_text` 32,000.

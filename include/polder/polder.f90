@@ -238,7 +238,7 @@ module polder
   ! is kept where it lies. Only an elemental procedure may take those under the same name.
   interface polder_keep
     impure elemental subroutine polder_keep_element(variable)
-      class(*), target, intent(inout) :: variable
+      class(*), target, intent(in) :: variable
     end subroutine
     subroutine polder_keep_int32_1(variable)
       integer(4), allocatable, target :: variable(:)
@@ -308,7 +308,7 @@ module polder
   ! An abstract interface cannot serve both: gfortran 12 then passes wrong arguments.
   interface polder_release
     impure elemental subroutine polder_release_element(variable)
-      class(*), target, intent(inout) :: variable
+      class(*), target, intent(in) :: variable
     end subroutine
     subroutine polder_release_int32_1(variable)
       integer(4), allocatable, target :: variable(:)

@@ -13,6 +13,7 @@ their list.
 (`holding.cpp`), and a save makes one that has ended from the survey alone.
 
 A list or a dict takes no weak reference, so the binding wraps the deallocators of those two types (`container_tokens.cpp`).
+Python 3.14 also keeps each value that a restore overwrites in a frame, so the restore drops those.
 
 **Still open.** An array, a closure or a class with its own pickle is needed alive by the save. So is a tuple: `zip` and `items` fill
 theirs anew once nobody else holds it. If a loop drops such a holder as a whole, its members live until the outermost loop ends.

@@ -75,4 +75,12 @@ py::dict variables_of(py::handle frame) {
   return variables;
 }
 
+void drop_overwritten(py::handle frame) {
+  for (const py::handle part : py::module_::import("gc").attr("get_referents")(frame)) {
+    if (!PyTuple_CheckExact(part.ptr())) continue;  // a running frame shows no other
+    for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(part.ptr()); ++at)
+      Py_DecRef(std::exchange(PySequence_Fast_ITEMS(part.ptr())[at], Py_NewRef(Py_None)));
+  }
+}
+
 }  // namespace polder::python

@@ -18,4 +18,8 @@ const void* address_of(pybind11::handle held);
 // Before Python 3.13, `f_locals` leaves a copy of each value in the frame. This does not.
 pybind11::dict variables_of(pybind11::handle frame);
 
+// Python 3.14 keeps what `f_locals` has overwritten, in case the frame's stack has borrowed it. So
+// this is only for a frame at the head of a `for` statement, where nothing is borrowed.
+void drop_overwritten(pybind11::handle frame);
+
 }  // namespace polder::python

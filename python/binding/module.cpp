@@ -288,6 +288,7 @@ PYBIND11_MODULE(_core, module) {
   bind_loop(module);
   bind_survey(module);
   module.def("put_set", put_set);
+  module.def("drop_overwritten", drop_overwritten);
   module.def("variables_of", variables_of);
   module.def("is_old_save_accepted", core::is_old_save_accepted);
 }

@@ -21,6 +21,7 @@ import numpy as np
 from polder import _core, buffers, containers, files, kinds, structs
 from polder.buffers import cells_of, has_cells_to_save, owner_of  # noqa: F401 (for the binding)
 from polder.lost import Lost
+from polder.statement import doing
 
 _WITH_VISIBLE_PLACES = set(
     "builtins itertools collections _collections array _csv _struct numpy".split()
@@ -139,6 +140,8 @@ def _put_variables(frame: types.FrameType, assigned: dict[str, Any], deleted: li
         ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 1)
         del names
         _core.variables_of(frame)  # which empties the frame's copy
+    elif sys.version_info >= (3, 14) and doing(frame) == "FOR_ITER":
+        _core.drop_overwritten(frame)
 
 
 def can_take(old: _core.Entry, new: _core.Entry) -> bool:

@@ -126,10 +126,10 @@ void Variables::end_boundary(bool has_loop_ended) {
 // The record of an outermost loop is in all later saves, so nothing in it may be doubtful.
 Care Variables::care_for(const OpenLoop& loop, bool is_its_edge) const {
   if (is_its_edge && open_.size() == 1) return Care::kFull;
-  if (!is_its_edge && !loop.site->has_inner_loops) return Care::kAsTimeAllows;
   const bool is_early =
       loop.site->openings <= kFirstTimes && (is_its_edge || loop.supersteps <= kFirstTimes);
-  return is_early ? Care::kFull : Care::kAllWriteable;
+  if (is_early) return Care::kFull;
+  return is_its_edge || loop.site->has_inner_loops ? Care::kAllWriteable : Care::kAsTimeAllows;
 }
 
 void Variables::mark(OpenLoop& loop, std::shared_ptr<Survey> survey, bool is_late) {

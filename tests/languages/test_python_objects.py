@@ -345,6 +345,30 @@ def test_an_accumulator_that_is_cleared_after_its_loop_is_restored(stop_and_resu
     assert (result.status, result.stdout) == (0, "[0, 2]\n" * 2), result.stderr
 
 
+def test_slow_looks_leave_no_doubt_of_an_early_change_before_a_return():
+    """One look at the file takes so long that no time is left for more."""
+    source = """
+        import io, time, numpy as np, polder.saving
+
+        class Slow(io.RawIOBase):
+            def readable(self):
+                return bool(time.sleep(0.1))
+
+        def solve(job, cells, file):
+            for step in job.supersteps():
+                cells[step.number] += step.number
+                if step.number == 3:
+                    return 1
+
+        polder.saving.encode = lambda before, now, *_: print(len(now.doubtful())) or b""
+        with polder.Job() as job:
+            solve(job, np.zeros(30_000), Slow())
+    """
+    path = "PYTHONPATH=" + PYTHON_ENV["PYTHONPATH"]
+    result = run("env", path, *PYTHON, "-c", textwrap.dedent(source))
+    assert (result.status, result.stdout) == (0, "0\n"), result.stderr
+
+
 def test_what_a_stencils_callback_changes_in_a_loop_is_restored(stop_and_resume):
     body = """
         import os, time

@@ -6,10 +6,12 @@
 
 **Cause:** `.progress` left with the store, so the replay wrote a new one. The agent has no notes of drafts, so it let the replay remove the whole store and rename the half.
 
-**Fix:** Each writer tries to open one name in the array's folder, which gives the agent a note. If a replay gets a shadow for it, the store was carried off, and the write is past. A folder that a pod has filled before its own save now counts like one that other pods have filled.
+**Fix:** Each writer tries to open one name in the array's folder, which gives the agent a note. If a replay gets a shadow for it, the store was carried off, and the write is past.
 
 **Cost:** A note for each worker in three of a write's four supersteps. A job that writes only Zarr now has a folder of notes too.
 
 **Test:** `tests/languages/test_moved_stores.py`.
 
-The first version still made the empty folders again, and failed with a single pod.
+The first version still made the empty folders again.
+
+One case is open, and expected to fail in that test: a job of a single pod, with frames from before its save, fails its replay with "frames are gone". The agent's rule counts only what other pods have filled.

@@ -9,7 +9,7 @@ int main() {
     for (polder::Index at = 0; at < 64; ++at) {
       if (step.get(cells, at) != step.number()) job.fail("a wrong cell");
     }
-    if (step.number() % 50 == 49) step.end_loop();
+    if (step.number() % 5 == 4) step.end_loop();
 #endif
     const auto tile = step.update(cells);
     for (auto at = tile.tile().begin[0]; at < tile.tile().end[0]; ++at) tile(at) += 1;

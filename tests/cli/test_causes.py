@@ -61,7 +61,8 @@ def check_one_story(*outputs):
 
 
 @pytest.mark.parametrize(
-    "change", ["nothing", "more machines", "the disks of pod 0", "all but the archive"]
+    "change",
+    ["nothing", "more machines", "no protection", "the disks of pod 0", "all but the archive"],
 )
 def test_a_resume_after_a_power_cut_goes_on_with_what_was_printed(dice, tmp_path, change):
     options = f"{SIX} --archive archive" if change == "all but the archive" else SIX
@@ -71,6 +72,8 @@ def test_a_resume_after_a_power_cut_goes_on_with_what_was_printed(dice, tmp_path
     first.kill()
     if change == "more machines":
         options = options.replace("--local 6", "--local 8")
+    if change == "no protection":
+        options += " --protect off"
     for machine in machines:
         if change == "all but the archive" or (change.endswith("pod 0") and machine["pod"] == 0):
             shutil.rmtree(machine["dir"])

@@ -24,11 +24,14 @@ def seated(status, pod):
     return {int(machine["id"][1:]) for machine in status["machines"] if machine["pod"] == pod}
 
 
+def keepers_of(fleet):
+    """A late join host founds nothing, so they are known by their members' traffic."""
+    return {machine for pair in fleet.dialled(ETCD_PEERS) for machine in pair}
+
+
 def check_callers(fleet):
-    """A late join host founds nothing, so keepers are known by their members' traffic."""
     callers = {caller for caller, _ in fleet.dialled(ETCD_CLIENTS)}
-    keepers = {machine for pair in fleet.dialled(ETCD_PEERS) for machine in pair}
-    assert callers <= keepers | set(JOIN_HOSTS)
+    assert callers <= keepers_of(fleet) | set(JOIN_HOSTS)
 
 
 def live_through_faults(fleet, options, command, reached, loses_root=False):
@@ -86,9 +89,15 @@ def test_only_keepers_call_etcd_and_only_envoys_call_keepers(as_root, start_job,
         # The join hosts have traded places with the last three of block 0.
         blocks = [14, 10, 4, 6, 8], [12, 3, 5, 7, 9, 11, 13]
         wait_until(lambda: are_behind_envoys(fleet, blocks), "the links to settle")
-        root, earlier = live_through_faults(
-            fleet, options, mixer.command, lambda *_: check_callers(fleet)
-        )
+
+        def check(stage, _):
+            check_callers(fleet)
+            if stage == "stop":
+                fleet.forget()
+            else:
+                wait_until(lambda: len(keepers_of(fleet)) >= len(JOIN_HOSTS), "three keepers")
+
+        root, earlier = live_through_faults(fleet, options, mixer.command, check)
         mixer.finish(root, earlier, epochs_to_go=30)
 
 

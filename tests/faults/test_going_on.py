@@ -93,11 +93,12 @@ def test_without_an_archive_that_loss_is_named(start_job, tmp_path):
 
 def test_a_pod_that_wakes_after_the_rest_went_on_joins_them(start_job, tmp_path):
     fleet = Fleet(start_job, tmp_path)
-    asleep = fleet.pod(1)
+    asleep, saved = fleet.pod(1), fleet.newest_save()
     for host in asleep:
         fleet.signal(host, signal.SIGSTOP)
-    fleet.wait_until_seated(set(fleet.up) - set(asleep), has_resumed=True)
+    fleet.wait_until_seated(set(fleet.up) - set(asleep), has_resumed=True, after=saved + 20)
+    saved = fleet.newest_save()
     for host in asleep:
         fleet.signal(host, signal.SIGCONT)
-    fleet.wait_until_seated(fleet.up, has_resumed=True)
+    fleet.wait_until_seated(fleet.up, has_resumed=True, after=saved)
     fleet.finish()

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <asio/ip/tcp.hpp>
 #include <fstream>
 
 #include "agent/disk/lock.hpp"
@@ -11,6 +12,7 @@
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/lines/streams.hpp"
 #include "model/errors.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::remote {
 namespace {
@@ -74,6 +76,32 @@ TEST_F(Disks, StayWithTheirJobUntilItHasFinished) {
   write_record_file(scratch_ / "disk0/record", {.finished = true});
   EXPECT_EQ(claim("fifth", "a", "three"), "disk0");
   EXPECT_FALSE(fs::exists(scratch_ / "disk0/record"));
+}
+
+TEST_F(Disks, ShowAFinishedJobToItsOwnerAfterOthersHaveUsedThem) {
+  const fs::path first = scratch_ / claim("first", "a", "monday");
+  DiskRecord finished = saved_job();
+  finished.finished = true;
+  write_record_file(first / "record", finished);
+  const std::string record = read_file(first / "record");
+  fs::create_directory(first / "ledgers");
+  std::ofstream(first / "ledgers/inputs-of-7") << "rain";
+  EXPECT_EQ(claim("second", "a", "tuesday"), "disk0");
+  fs::remove_all(first / "ledgers");
+  EXPECT_FALSE(fs::exists(scratch_ / claim("third", "a", "wednesday") / "record"));
+  const fs::path again = scratch_ / claim("fourth", "a", "monday");
+  EXPECT_EQ(read_file(again / "record"), record);
+  EXPECT_EQ(read_file(again / "ledgers/inputs-of-7"), "rain");
+}
+
+TEST(SharedPorts, LeaveOutThoseThatSomebodyListensOn) {
+  asio::io_context loop;
+  const asio::ip::tcp::acceptor listener(loop, {asio::ip::address_v4::loopback(), 0});
+  EXPECT_TRUE(listening_ports().contains(listener.local_endpoint().port()));
+  const std::uint16_t first = free_port_block(5, 2, {});
+  EXPECT_NE(free_port_block(5 + 96, 2, {}), first);
+  EXPECT_EQ(free_port_block(5, 2, {static_cast<std::uint16_t>(first + 8)}), first);
+  EXPECT_EQ(free_port_block(5, 2, {static_cast<std::uint16_t>(first + 7)}), first - 8);
 }
 
 TEST_F(Disks, GoToANewDirOnlyIfNothingLeavesADoubt) {

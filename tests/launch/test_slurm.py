@@ -179,3 +179,27 @@ def test_an_allocation_that_loses_its_script_at_the_jobs_end_ends_too(lab, batch
     lab.power_off("a")
     (lab.shared / "gate").touch()
     wait_until(lambda: batches.ask("squeue", "-ho%T") != "RUNNING\n", "the allocation to end", 90)
+
+
+def test_jobs_whose_numbers_lead_to_the_same_ports_share_their_nodes(lab, slurm, start_job):
+    body = """
+        import os, sys, time
+        for step in job.once():
+            open(f"{__file__}.{sys.argv[1]}", "w").close()
+            while not os.path.exists(f"{__file__}.second"):
+                time.sleep(0.05)
+    """
+    command = script(lab.shared, body)
+    words = [program("polder"), "run --shape 3 --page off --dir", lab.shared / "first", "--"]
+    first = " ".join(map(str, [*words, *command, "first"]))
+    both = f'{first} & until [ -e {command[-1]}.first ]; do sleep 0.1; done; "$@" && wait $!'
+    prefix = [*lab.on(HEAD), "salloc", "--nodes=3", "sh", "-c", both, "sh"]
+    job = start_job(
+        "--shape 3",
+        *command,
+        "second",
+        directory=lab.shared / "second",
+        env={**slurm, **PYTHON_ENV},
+        prefix=prefix,
+    )
+    assert job.finish().status == 0, job.stderr

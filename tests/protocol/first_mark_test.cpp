@@ -34,6 +34,7 @@ class FirstMark : public testing::Test {
     Plan plan{.job = kJob, .origins = {{{kJobLevel, Superstep{20}}, after(20)}}};
     plan.superstep = Superstep{20};
     plan.entries = last_.entries;
+    plan.origin_run = origin_run_;
     choose_first_mark(last_, is_changed, seats, disks_, plan);
     return plan;
   }
@@ -53,6 +54,7 @@ class FirstMark : public testing::Test {
                    .last_line = Round{34},
                    .entries = {{kShownCausesEntry, log_to(34).extent().mark()}}};
   std::vector<Volunteer> disks_;
+  std::uint64_t origin_run_ = 0;
 };
 
 TEST_F(FirstMark, ReplaysTheLongestLogAndSkipsNoRoundBeyondTheLastLine) {
@@ -130,6 +132,21 @@ TEST_F(FirstMark, JudgesTheLogOfAFailedStartByWhoObservedItsValues) {
   EXPECT_FALSE(choose().may_differ);
   copy.author = kRun + 1;
   offer(copy);
+  expect_to_begin_afresh(choose());
+}
+
+TEST_F(FirstMark, KeepsTheLogOfAResumeThatHaltedBeforeItHadItsOwn) {
+  offer(log_to(36));
+  last_.entries = choose().entries;
+  last_.link.followed[kRun] = {Superstep{20}, true};
+  origin_run_ = last_.run = run_after(kRun, 1);
+  for (const std::uint64_t round : {36, 34}) {
+    disks_.clear();
+    offer(log_to(round));
+    EXPECT_TRUE(choose().causes && !choose().may_differ) << round;
+  }
+  disks_.clear();
+  offer(log_to(38));  // the resume may have observed others after 36
   expect_to_begin_afresh(choose());
 }
 

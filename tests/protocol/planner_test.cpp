@@ -188,6 +188,28 @@ TEST_F(Planner, SeatsMachinesWhereTheirFilesAre) {
   EXPECT_EQ(names(plan.views[1].seats), "m3 m1 m5");
 }
 
+TEST_F(Planner, LeavesARankThatWritesFilesOnTheSpareThatItHadMovedTo) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->entries["trace.home"] = {.value = "1"};
+  for (const int number : {0, 1, 2}) volunteers[number].founder = true;
+  Volunteer spare = volunteers[2];
+  spare.member = machine(6);
+  spare.founder = false;
+  spare.standby = true;
+  volunteers[2].record->job_save = Superstep{5};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_EQ(names(std::get<Plan>(draw(4s)).views[0].seats), "m0 m1 m2");
+  volunteers.push_back(spare);
+  EXPECT_EQ(names(std::get<Plan>(draw(0s)).views[0].seats), "m0 m1 m6");
+}
+
+TEST_F(Planner, WaitsForALateDiskBeforeItGivesUpObservedValues) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->needs_causes = true;
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_TRUE(std::get<Plan>(draw(4s)).may_differ);
+}
+
 TEST_F(Planner, WaitsForTheJobSaveAndGoesBackOnlyWhenAsked) {
   save_job_at(10);
   save_job_at(20);

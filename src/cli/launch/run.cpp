@@ -212,6 +212,7 @@ int run_job(RunOptions options) {
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
     options.former_job = remote::find_meant_job(options, *fleet);
+    if (fleet->uses_slurm && !options.port) options.port = remote::find_free_ports(options, *fleet);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
   }

@@ -294,6 +294,13 @@ bool enlist_idle_disks(const RunOptions& options, Fleet& fleet) {
   return saved.job && enlist_disks(ask_hosts(options, fleet), *saved.job, fleet);
 }
 
+std::uint16_t find_free_ports(const RunOptions& options, const Fleet& fleet) {
+  const char* job = std::getenv("SLURM_JOB_ID");
+  return free_port_block(job ? std::strtoull(job, nullptr, 10) : 0,
+                         std::ranges::max(fleet.slots, {}, &AgentSlot::place).place + 1,
+                         ask_hosts(options, fleet).ports);
+}
+
 bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet) {
   const std::optional<DiskRecord> archived =
       options.archive.empty() ? std::nullopt : read_record(options.archive).record;

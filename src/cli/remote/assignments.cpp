@@ -26,10 +26,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Slurm jobs may share nodes, so each takes its ports from one of these blocks.
-constexpr unsigned kPortBlocks = 96;
-constexpr unsigned kPortsPerBlock = 256;
-
 // A login over ssh starts with none of the user's variables. These decide what program runs.
 std::map<std::string, std::string> environment_for(const RunOptions& options) {
   std::map<std::string, std::string> environment;
@@ -128,10 +124,7 @@ Assignments::~Assignments() {
 }
 
 std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
-  const char* job = fleet_.uses_slurm ? std::getenv("SLURM_JOB_ID") : nullptr;
-  const unsigned block = job ? std::strtoul(job, nullptr, 10) % kPortBlocks : 0;
-  return options_.port.value_or(kDefaultPort + block * kPortsPerBlock) +
-         slot.place * kPortsPerAgent;
+  return options_.port.value_or(kDefaultPort) + slot.place * kPortsPerAgent;
 }
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {

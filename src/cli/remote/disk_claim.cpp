@@ -15,6 +15,7 @@
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/kept_lines.hpp"
+#include "cli/remote/finished_jobs.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "protocol/lifecycle/ownership.hpp"
@@ -28,7 +29,6 @@ constexpr std::string_view kPrefix = "disk";
 constexpr const char* kRunPrefix = "run-";
 constexpr const char* kOwnerLink = "owner";
 constexpr const char* kOverFile = "over";
-constexpr std::size_t kMostJobsOver = 1024;
 
 std::vector<fs::path> run_tokens(const fs::path& claims) {
   std::vector<fs::path> tokens = list_directory(claims);
@@ -114,11 +114,24 @@ void free_finished(const fs::path& folder, const Claimant& claimant) {
   if (!fs::create_directory(turn, lost)) return;
   if (owner_of(folder) != claimant.owner && is_done_with(folder)) {
     keep_jobs_over(folder);
+    shelve_finished_job(folder);
     discard_job_on(folder);
     for (const fs::path& token : run_tokens(folder / kClaims)) fs::remove_all(token);
     fs::remove(folder / kClaims / kOwnerLink);
   }
   fs::remove(turn);
+}
+
+fs::path take_another(const fs::path& scratch, const std::vector<fs::path>& own,
+                      const Claimant& claimant) {
+  for (const fs::path& folder : all_disks(scratch)) {
+    if (std::ranges::count(own, folder) > 0) continue;
+    if (!owner_of(folder).empty() && is_done_with(folder)) free_finished(folder, claimant);
+    if (try_take(folder, claimant)) return folder;
+  }
+  unsigned number = 0;
+  while (!try_take(folder_at(scratch, number), claimant)) ++number;
+  return folder_at(scratch, number);
 }
 
 }  // namespace
@@ -259,14 +272,9 @@ fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
     if (holds_one_of(folder, claimant.discarded)) discard_job_on(folder);
     return folder;
   }
-  for (const fs::path& folder : all_disks(scratch)) {
-    if (std::ranges::count(own, folder) > 0) continue;
-    if (!owner_of(folder).empty() && is_done_with(folder)) free_finished(folder, claimant);
-    if (try_take(folder, claimant)) return folder;
-  }
-  unsigned number = 0;
-  while (!try_take(folder_at(scratch, number), claimant)) ++number;
-  return folder_at(scratch, number);
+  fs::path folder = take_another(scratch, own, claimant);
+  unshelve_finished_job(folder, claimant.owner);
+  return folder;
 }
 
 }  // namespace polder::remote

@@ -12,7 +12,8 @@
 
 namespace polder::remote {
 
-inline constexpr const char* kClaims = "claim";  // a folder in each disk
+inline constexpr const char* kClaims = "claim";     // a folder in each disk
+inline constexpr std::size_t kMostJobsOver = 1024;  // that a disk remembers
 
 // What a command says of the job that it means.
 struct Intent {

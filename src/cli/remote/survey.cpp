@@ -32,6 +32,7 @@ void Survey::add(const Survey& other) {
   over.insert(other.over.begin(), other.over.end());
   recorded.insert(other.recorded.begin(), other.recorded.end());
   hosts += other.hosts;
+  ports.insert(other.ports.begin(), other.ports.end());
   for (const auto& [key, launched] : other.discards) raise_to(discards[key], launched);
 }
 
@@ -44,7 +45,7 @@ void note_circumstances(const fs::path& disk, const Circumstances& circumstances
 }
 
 Survey survey_scratch(const fs::path& scratch) {
-  Survey survey{.hosts = 1};
+  Survey survey{.hosts = 1, .ports = listening_ports()};
   for (const fs::path& disk : all_disks(scratch)) {
     const RecordReading reading = read_record(disk);
     const DiskRecord record = reading.record.value_or(DiskRecord());

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "cli/remote/shared_ports.hpp"
 #include "protocol/messages/records.hpp"
 
 namespace polder::remote {
@@ -42,12 +43,13 @@ struct Survey {
   std::set<JobId> over;      // finished or discarded
   std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
   unsigned hosts = 0;        // that it speaks for
+  Ports ports;               // that are in use on any of them
 
   // By owner and id: the last launch that had that job for discarded.
   std::map<std::pair<std::string, JobId>, std::int64_t> discards;
 
   void add(const Survey& other);
-  POLDER_FIELDS(disks, used, over, recorded, hosts, discards)
+  POLDER_FIELDS(disks, used, over, recorded, hosts, ports, discards)
 };
 
 // For a relay, once its agent's run has started.

@@ -13,6 +13,10 @@ namespace {
 // Its value names the runs of other histories whose output that one has replaced.
 constexpr const char* kAlikeSinceEntry = "output.alike_since";
 
+// Its version is the run whose log this one began with. Its value has that log's length by pod.
+constexpr const char* kInheritedEntry = "output.inherited";
+constexpr std::size_t kLengthDigits = 16;
+
 Round passed(const Save& save) { return save.position[kJobLevel].passed; }
 
 Round earliest_round(const Plan& plan) {
@@ -27,10 +31,28 @@ bool is_in_history(std::uint64_t run, const DiskRecord& last) {
   return run == last.run || last.link.descends_from(run);
 }
 
+NamedEntry lengths_of(const CauseLog& log) {
+  NamedEntry lengths{log.run};
+  for (const auto& [pod, causes] : log.pods)
+    lengths.value += fmt::format("{:0{}x}", causes.until, kLengthDigits);
+  return lengths;
+}
+
+// Then the last run's saves agree with it, although that run may have halted with no log of its
+// own.
+bool was_inherited(const CauseLog& log, const DiskRecord& last) {
+  const NamedEntry known = entry_of(last, kInheritedEntry);
+  const NamedEntry found = lengths_of(log);
+  if (found.version != known.version || found.value.size() != known.value.size()) return false;
+  for (std::size_t at = 0; at < found.value.size(); at += kLengthDigits) {
+    if (found.value.substr(at, kLengthDigits) > known.value.substr(at, kLengthDigits)) return false;
+  }
+  return true;
+}
+
 bool fits(const CauseLog& log, const DiskRecord& last, const Plan& plan) {
-  const std::uint64_t first_run =
-      std::max(plan.origin_run, entry_of(last, kAlikeSinceEntry).version);
-  if (log.job != plan.job || log.run < first_run) return false;
+  if (log.job != plan.job || log.run < entry_of(last, kAlikeSinceEntry).version) return false;
+  if (log.run < plan.origin_run && !was_inherited(log, last)) return false;
   if (!is_in_history(log.run, last)) return false;
   return log.pods.size() == plan.origins.size() &&
          std::ranges::all_of(log.pods, [&](const auto& pod) {
@@ -144,7 +166,10 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
     NamedEntry& alike = plan.entries[kAlikeSinceEntry] = {last.run + 1};
     for (const std::string& rival : rivals) alike.value += rival;
   } else {
-    if (log != nullptr) plan.causes = source_of(*log, disks, plan);
+    if (log != nullptr) {
+      plan.causes = source_of(*log, disks, plan);
+      plan.entries[kInheritedEntry] = lengths_of(*log);
+    }
     // A halt's saves have fewer copies than a job save, and may be lost while their output stands.
     plan.needs_causes = plan.causes || (plan.resumes_a_halt && last.observes);
   }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/membership/roster.hpp"
+#include "protocol/observations/trace_entries.hpp"
 
 namespace polder {
 namespace {
@@ -72,8 +73,29 @@ void complete(std::vector<PodView>& views, std::list<Volunteer>& spares) {
 
 }  // namespace
 
+std::map<Seat, const Volunteer*> last_holders(const Settings& settings,
+                                              const std::vector<Volunteer>& volunteers,
+                                              const Plan& plan) {
+  std::map<Seat, const Volunteer*> holders;
+  if (settings.has_every_disk || traces_among(plan.entries).empty()) return holders;
+  const std::size_t seat_count = Seating(settings.shape, settings.machines).seats().count;
+  const auto progress = [](const Volunteer* disk) {
+    const DiskRecord& record = disk->record.value();
+    return std::tuple(record.run, record.job_save, record.voters.edition, record.printed);
+  };
+  for (const Volunteer& disk : volunteers) {
+    const auto& record = disk.record;
+    if (!record || record->job != plan.job || record->seat_count != seat_count) continue;
+    for (const Seat seat : record->seats) {
+      const Volunteer*& holder = holders[seat];
+      if (holder == nullptr || progress(&disk) > progress(holder)) holder = &disk;
+    }
+  }
+  return holders;
+}
+
 std::vector<PodView> seat_machines(const Settings& settings,
-                                   const std::vector<Volunteer>& volunteers, JobId job) {
+                                   const std::vector<Volunteer>& volunteers, const Plan& plan) {
   const Seating seating(settings.shape, settings.machines);
   std::list<Volunteer> pool(volunteers.begin(), volunteers.end());
   std::vector<PodView> views;
@@ -92,12 +114,20 @@ std::vector<PodView> seat_machines(const Settings& settings,
   };
   const auto old_seat = [&](const Volunteer& volunteer) -> std::optional<Seat> {
     const auto& record = volunteer.record;
-    if (volunteer.standby || !record || record->job != job || record->seats.empty())
+    if (volunteer.standby || !record || record->job != plan.job || record->seats.empty())
       return std::nullopt;
     const Seating before(settings.shape, record->seat_count);
     return seating.seat_of(before.ranks(*record->seats.begin()).first);
   };
 
+  std::set<MachineId> returned;
+  for (const auto& [seat, holder] : last_holders(settings, volunteers, plan)) {
+    const Pod pod = seating.pod_of(seat);
+    if (!returned.contains(holder->member.id) &&
+        try_seat(holder->member, index(pod), seating.seats(pod).offset(seat), false))
+      returned.insert(holder->member.id);
+  }
+  std::erase_if(pool, [&](const Volunteer& one) { return returned.contains(one.member.id); });
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     const std::optional<Seat> seat = old_seat(volunteer);
     if (!seat) return false;

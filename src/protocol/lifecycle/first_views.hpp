@@ -6,11 +6,17 @@
 
 namespace polder {
 
-// The founders go to pod 0, where the keepers belong, and others back to where their files are.
-// The rest are dealt around the pods, host by host, which spreads each pod over the domains.
-// Too few machines are shared evenly among the pods, and some fill several seats. Each pod needs
-// one.
+// The disk that held each seat last, if ranks may have files that only its host has. None
+// otherwise.
+std::map<Seat, const Volunteer*> last_holders(const Settings& settings,
+                                              const std::vector<Volunteer>& volunteers,
+                                              const Plan& plan);
+
+// Those keep their seats. Then the founders go to pod 0, where the keepers belong, and others back
+// to where their files are. The rest are dealt around the pods, host by host, which spreads each
+// pod over the domains. Too few machines are shared evenly among the pods, and some fill several
+// seats. Each pod needs one.
 std::vector<PodView> seat_machines(const Settings& settings,
-                                   const std::vector<Volunteer>& volunteers, JobId job);
+                                   const std::vector<Volunteer>& volunteers, const Plan& plan);
 
 }  // namespace polder

@@ -193,6 +193,8 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
   if (!goes_on(past, plan)) return !callers.empty();
   // It may have another history, which the run has to refuse, or to give up for good.
   if (callers.contains(true) || !volunteers.front().resume_from.empty()) return true;
+  // It may have the observed values that printed lines rest on.
+  if (plan.prints_again && past.last->needs_causes && !plan.link.accepts_a_change) return true;
   // It may have the rest of a newer save that a halt wrote.
   const auto has_newer = [&](const Volunteer& disk) {
     return std::ranges::any_of(disk.files, [&](const SaveFile& file) {
@@ -227,6 +229,16 @@ bool lacks_part_of_a_halt(const Past& past, const Plan& plan,
       present.insert(disk.record->seats.begin(), disk.record->seats.end());
   }
   return std::max(halts.rbegin()->second.size(), present.size()) < seat_count;
+}
+
+// Whether the host that has some rank's files may still be on its way, as a spare.
+bool lacks_a_last_holder(const Settings& settings, const Plan& plan,
+                         const std::vector<Volunteer>& volunteers) {
+  const auto holders = last_holders(settings, volunteers, plan);
+  return std::ranges::any_of(holders, [&](const auto& holder) {
+    const DiskRecord& record = holder.second->record.value();
+    return holders.size() < record.seat_count || record.job_save < plan.job_save;
+  });
 }
 
 // No record of a protected job lacks voters, so no disk can lend the job's id to another start.
@@ -289,12 +301,12 @@ void seat_the_well(const Settings& settings, const std::vector<Volunteer>& volun
   if (count >= fewest && count < volunteers.size()) {
     std::vector<Volunteer> well;
     std::ranges::copy_if(volunteers, std::back_inserter(well), is_well);
-    plan.views = seat_machines(settings, well, plan.job);
+    plan.views = seat_machines(settings, well, plan);
     if (std::ranges::none_of(plan.views, has_one_domain) &&
         !refuse_overfull(settings, plan, volunteers))
       return;
   }
-  plan.views = seat_machines(settings, volunteers, plan.job);
+  plan.views = seat_machines(settings, volunteers, plan);
 }
 
 std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
@@ -315,6 +327,7 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
   std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
   if (patient && (obstacle || (settings.protect && falls_short(past, plan, volunteers))))
     return KeepWaiting{};
+  if (patient && lacks_a_last_holder(settings, plan, volunteers)) return KeepWaiting{};
   if (!obstacle && quiet < settings.cut_off && may_pass_over_a_save(plan, volunteers))
     return KeepWaiting{};
   if (!obstacle && !settings.has_every_disk && quiet < wait_for_the_missing(settings, volunteers) &&

@@ -22,8 +22,8 @@ bool CauseGatherer::allows_lines(Round round) {
 }
 
 bool CauseGatherer::is_needed() const {
-  return context_.settings.protect &&
-         (context_.decisions.needs_causes || wanted_ > Round{} || !waiters_.empty());
+  if (!context_.settings.protect) return replays_last_run(context_);
+  return context_.decisions.needs_causes || wanted_ > Round{} || !waiters_.empty();
 }
 
 void CauseGatherer::think() {
@@ -34,6 +34,7 @@ void CauseGatherer::think() {
   if (!log_) return;
   const Superstep job_save = context_.decisions.recorded;
   if (std::exchange(trimmed_, job_save) < job_save) log_->trim(job_save);
+  if (!context_.settings.protect) return;  // it only hands out the last run's values
   poll();
   ship();
 }

@@ -4,6 +4,6 @@
 
 **Cause.** Only one piece of each face was kept, with only its own length and breaches.
 
-**Fix.** The highest piece gains what lies beside it, at no less than its own height, so a low levee makes no hole in one that it joins. That is not enough for a wavering line: a face that it takes an even number of times does not part the sides, so that length goes to the neighbouring face. This is done within each line, and not across features. It acts only as the scenario is loaded.
+**Fix.** The highest piece gains what lies beside it, at no less than its own height, so a low levee makes no hole in one that it joins. That is not enough for a wavering line: a face that it takes an even number of times does not part the sides, so that length goes to the neighbouring face. At first this was done only within each line, and a breach in such a line of 2 m stretches passed 55 m³/s for 126. Lines that meet end to end are now chained for it. It acts only as the scenario is loaded.
 
 **Test.** `tests/flood_files/test_surveys_and_labels.py`.

@@ -16,13 +16,13 @@ LINES = {
 }
 
 
-@pytest.mark.parametrize("kind", LINES)
-def test_a_breach_in_a_surveyed_levee_passes_the_flow_of_its_length(tmp_path, kind):
-    shapes = [{"type": "LineString", "coordinates": line} for line in LINES[kind]]
+def breached(folder, lines):
+    folder.mkdir(exist_ok=True)
+    shapes = [{"type": "LineString", "coordinates": line} for line in lines]
     features = [{"type": "Feature", "properties": {}, "geometry": shape} for shape in shapes]
-    file, grid = tmp_path / "levee.json", Grid(20, 20, 25)
+    file, grid = folder / "levee.json", Grid(20, 20, 25)
     file.write_text(json.dumps({"type": "FeatureCollection", "features": features}))
-    out = Lab(tmp_path, kind).run(
+    return Lab(folder).run(
         grid,
         terrain=0 * grid.x - 3,
         manning=0.02,
@@ -32,7 +32,20 @@ def test_a_breach_in_a_surveyed_levee_passes_the_flow_of_its_length(tmp_path, ki
         levee=[{"file": str(file), "crest": 3}],
         breach=[{"box": [150, 200, 250, 250], "start": 0, "duration": 0, "bottom": 0}],
     )
+
+
+@pytest.mark.parametrize("kind", LINES)
+def test_a_breach_in_a_surveyed_levee_passes_the_flow_of_its_length(tmp_path, kind):
+    out = breached(tmp_path, LINES[kind])
     assert abs(out.structure("levee 1").values[-1]) == pytest.approx(1.705 * 50 * 1.3**1.5, 0.1)
+
+
+@pytest.mark.parametrize("size", [1, 5])
+def test_a_wavering_levee_is_the_same_in_stretches_of_any_order_and_direction(tmp_path, size):
+    [line] = LINES["wavering"]
+    stretches = [line[at : at + size + 1] for at in range(0, 250, size)]
+    split = breached(tmp_path / "split", stretches[::2] + [one[::-1] for one in stretches[1::2]])
+    assert split.depth == pytest.approx(breached(tmp_path / "whole", [line]).depth, abs=1e-3)
 
 
 def blown(folder, labels, **wind):

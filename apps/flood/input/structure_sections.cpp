@@ -6,7 +6,7 @@
 
 #include "core/breaches.hpp"
 #include "core/stairs.hpp"
-#include "input/crest_lines.hpp"
+#include "input/crest_chains.hpp"
 #include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/refuse.hpp"
@@ -124,26 +124,34 @@ std::vector<Crest> without_wavering(const std::vector<Crest>& crests) {
   return all;
 }
 
-// Those of a line that has no face are added to `loose`.
-void add_crests(const CrestLine& line, const Terrain& terrain, Levee& levee,
-                std::vector<Crest>& loose) {
+// It also adds the line's segments to the levee.
+std::vector<Crest> crests_of(const CrestLine& line, const Terrain& terrain, Levee& levee) {
   const auto point = [&, &map = terrain.placement()](std::size_t at) {
     return GridPoint{map.row(line.points.y[at]), map.column(line.points.x[at])};
   };
-  std::vector<Crest> waiting;  // for the line's first face
-  std::vector<Crest> placed;
-  std::optional<CellFace> face;
+  std::vector<Crest> crests;
   for (std::size_t end = 1; end < line.crests.size(); ++end) {
     levee.drawn.push_back({point(end - 1), point(end)});
-    for (const Crest& crest : crests_along(levee.drawn.back(), line.crests[end - 1],
-                                           line.crests[end], terrain.datum(), terrain.grid())) {
-      if (!crest.is_beside_last) face = crest.face;
-      waiting.insert(waiting.begin(), crest);
-      if (!face) continue;
-      for (Crest one : std::exchange(waiting, {})) {
-        one.face = *face;
-        if (is_within(*face, terrain.grid())) placed.push_back(one);
-      }
+    std::ranges::copy(crests_along(levee.drawn.back(), line.crests[end - 1], line.crests[end],
+                                   terrain.datum(), terrain.grid()),
+                      std::back_inserter(crests));
+  }
+  return crests;
+}
+
+// Those of a chain that has no face are added to `loose`.
+void add_crests(const std::vector<Crest>& chain, const Window& grid, Levee& levee,
+                std::vector<Crest>& loose) {
+  std::vector<Crest> waiting;  // for the chain's first face
+  std::vector<Crest> placed;
+  std::optional<CellFace> face;
+  for (const Crest& crest : chain) {
+    if (!crest.is_beside_last) face = crest.face;
+    waiting.insert(waiting.begin(), crest);
+    if (!face) continue;
+    for (Crest one : std::exchange(waiting, {})) {
+      one.face = *face;
+      if (is_within(*face, grid)) placed.push_back(one);
     }
   }
   std::ranges::copy(without_wavering(placed), std::back_inserter(levee.crests));
@@ -241,16 +249,20 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
   }
   const Placement& map = terrain.placement();
   const std::string place = section.place(section.has("file") ? "file" : "points");
-  std::vector<Crest> loose;
-  for (const CrestLine& line : crest_lines(section, terrain, fingerprint, requirements)) {
+  std::vector<std::vector<Crest>> crests;
+  const std::vector<CrestLine> lines = crest_lines(section, terrain, fingerprint, requirements);
+  for (const CrestLine& line : lines) {
     for (std::size_t point = 0; point < line.crests.size(); ++point) {
       const double x = line.points.x[point];
       const double y = line.points.y[point];
       if (!(std::abs(map.column(x)) + std::abs(map.row(y)) < kFarthestPoint))
         refuse(place, "x = {}, y = {} is far from {}", x, y, span_of(terrain));
     }
-    add_crests(line, terrain, levee, loose);
+    crests.push_back(crests_of(line, terrain, levee));
   }
+  std::vector<Crest> loose;
+  for (const std::vector<Crest>& chain : chains_of(lines, crests))
+    add_crests(chain, terrain.grid(), levee, loose);
   levee.crests = with_loose(levee.crests, loose);
   if (levee.crests.empty()) {
     refuse(place, "this runs between no two cells of {} Its lines must be at least a cell long.",

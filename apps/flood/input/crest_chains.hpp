@@ -1,0 +1,13 @@
+#pragma once
+
+#include "input/crest_lines.hpp"
+
+namespace flood {
+
+// Joins the crests of each line to those of the next, wherever just two lines end in one point
+// at about one height.
+// Each keeps its face, and the sign of its flow.
+std::vector<std::vector<Crest>> chains_of(std::span<const CrestLine> lines,
+                                          std::span<const std::vector<Crest>> crests);
+
+}  // namespace flood

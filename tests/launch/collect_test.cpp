@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "agent/results/block_reader.hpp"
@@ -553,6 +554,142 @@ TEST_F(TwoHostsTest, AnotherJobsBytesAreNoEdit) {
     EXPECT_EQ(slot.history.judge(slot.file), Finding::kEditedStale);
   });
 }
+
+// Three hosts write a few names at random, and the last of them shares the launcher's folder.
+class DrawnHistoryTest : public CollectTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::size_t kSharing = 2;
+
+  DrawnHistoryTest() {
+    const LauncherManifest launcher(here_, job_);
+    launcher.enter_inbox({{{job_.run, {}}, launcher.time()}});
+    fs::create_directories(hosts_[1]);
+    order_.collect = hosts_[1];
+    take_baseline(site_of(order_));
+  }
+
+  void write_on(std::size_t host, const std::string& name, const std::string& bytes) {
+    write(hosts_[host] / name, last_[name] = bytes);
+    results::Batch batch;
+    batch.add(fs::canonical(hosts_[host] / name), {{job_.run, {}, {++step_}}});
+    seal(batch, {.folder = hosts_[host]});
+    late_[host].add(batch);
+  }
+
+  void post_notices(std::size_t host) {
+    order_.collect = hosts_[host];
+    post_batch(
+        host == kSharing ? LauncherManifest(here_, job_).directory() / "inbox" : manifest().inbox(),
+        std::exchange(late_[host], {}));
+  }
+
+  void offer(std::size_t host, bool is_last) {
+    order_.collect = hosts_[host];
+    collect(is_last);
+  }
+
+  void end_run() {
+    for (std::size_t host = 0; host < hosts_.size(); ++host) post_notices(host);
+    for (std::size_t host = 0; host < kSharing; ++host) offer(host, true);
+    LauncherManifest(here_, job_).enter_inbox();
+  }
+
+  void resume_after(const std::function<void()>& mishap) {
+    end_run();
+    mishap();
+    order_.collect = hosts_[0];
+    begin_run(1);
+    order_.collect = hosts_[1];
+    take_baseline(site_of(order_));
+    const LauncherManifest launcher(here_, job_);
+    launcher.enter_inbox({{{job_.run, {}}, launcher.time()}});
+  }
+
+  static void clone(const fs::path& from, const fs::path& to) {
+    if (!fs::exists(from)) return;
+    fs::remove_all(to);
+    fs::copy(from, to, fs::copy_options::recursive);
+  }
+
+  // Returns what it did.
+  std::string act(std::mt19937& random, bool has_mishaps) {
+    const std::size_t host = random() % hosts_.size();
+    const std::size_t apart = random() % kSharing;
+    const std::string name(1, static_cast<char>('a' + random() % 2));
+    const std::string bytes = "bytes " + std::to_string(random() % 3);
+    const fs::path file = hosts_[apart] / name;
+    const fs::path backup = hosts_[apart].string() + "-backup";
+    const auto said = [&](const char* what, std::size_t where) {
+      return std::string(what) + " on " + std::to_string(where) + " (" + name + ", " + bytes +
+             ")\n";
+    };
+    switch (random() % (has_mishaps ? 14 : 9)) {
+      case 5:
+        return post_notices(host), said("notices", host);
+      case 6:
+        return offer(apart, false), said("an offer before the notices", apart);
+      case 7:
+      case 8:
+        return post_notices(apart), offer(apart, false), said("an offer", apart);
+      case 9:
+        return ::utimensat(AT_FDCWD, file.c_str(), nullptr, 0), said("a touch", apart);
+      case 10:
+        return clone(hosts_[apart], backup), said("a backup", apart);
+      case 11:
+        resume_after([&] { clone(backup, hosts_[apart]); });
+        return said("a restore", apart);
+      case 12:
+        resume_after([&] { clone(hosts_[1 - apart], hosts_[apart]); });
+        return said("a clone", apart);
+      case 13:
+        resume_after([&] { std::ignore = ::truncate(file.c_str(), 0); });
+        return said("a power cut", apart);
+      default:
+        return write_on(host, name, bytes), said("a write", host);
+    }
+  }
+
+  // As the launcher judges a name in the end.
+  bool passes(const std::string& name) const {
+    bool is_fine = true;
+    LauncherManifest(here_, job_).change(name, [&](const NameSlot& slot) {
+      if (slot.history.winner() == nullptr) return;
+      const Finding finding = slot.history.judge(slot.file);
+      is_fine =
+          (finding == Finding::kCurrent || finding == Finding::kEdited) && !slot.history.has_race();
+    });
+    return is_fine;
+  }
+
+  const std::array<fs::path, 3> hosts_{there_, top_ / "other", here_};
+  std::array<results::Batch, 3> late_;
+  std::map<std::string, std::string> last_;
+  std::uint64_t step_ = 0;
+};
+
+TEST_P(DrawnHistoryTest, ANameThatPassesHasItsLastBytes) {
+  std::mt19937 random(GetParam());
+  const bool has_mishaps = GetParam() % 3 != 0;
+  std::string story;
+  for (int count = 0; count < 20; ++count) {
+    let_clocks_tick();
+    story += act(random, has_mishaps);
+    if (has_mishaps) continue;
+    // A write whose notice is late may be taken for a tool's, which races.
+    for (std::size_t host = 0; host < hosts_.size(); ++host) post_notices(host);
+    LauncherManifest(here_, job_).enter_inbox();
+  }
+  end_run();
+  for (const auto& [name, bytes] : last_) {
+    if (passes(name)) {
+      EXPECT_EQ(read_file(here_ / name), bytes) << story << name;
+    } else {
+      EXPECT_TRUE(has_mishaps) << story << name;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DrawnHistoryTest, testing::Values(0, 1, 2, 3, 4, 5, 6, 7, 35, 37));
 
 TEST_F(CollectTest, ARenamedFolderBringsAllItsFiles) {
   write(top_ / "staged/a/chunk", "old bytes", 1h);

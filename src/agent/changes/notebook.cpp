@@ -121,7 +121,7 @@ void Notebook::flush() {
   unsynced_.add(own_file_);
 }
 
-void Notebook::sync() { unsynced_.sync(); }
+void Notebook::sync(DiskWatch* watch) { unsynced_.sync(watch); }
 
 void Notebook::begin_own_file() {
   std::random_device random;

@@ -31,7 +31,7 @@ class Notebook {
   void flush();
 
   // Makes all that it has written or read survive a power cut. Throws std::system_error.
-  void sync();
+  void sync(DiskWatch* watch = nullptr);
 
   // Reads what other agents have added.
   void refresh();

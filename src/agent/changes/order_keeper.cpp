@@ -66,8 +66,9 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
                std::bind_front(&OrderKeeper::notebook_for, this),
                [this](Notebook& notebook) { try_writing([&] { notebook.flush(); }); },
                [this] {
-                 for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(); });
-               }} {}
+                 for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(&watch_); });
+               },
+               &watch_} {}
 
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "agent/changes/worker_changes.hpp"
+#include "agent/disk/disk_watch.hpp"
 #include "agent/options.hpp"
 #include "protocol/io.hpp"
 #include "protocol/status.hpp"
@@ -40,6 +41,7 @@ class OrderKeeper {
   void remove_notes();  // once the job has finished
 
   std::optional<input::FileChanged> take_change();  // since the last call. From any thread
+  Duration disk_standstill(Time now) { return watch_.standstill(now); }
 
  private:
   std::string notebook_name() const;
@@ -54,6 +56,7 @@ class OrderKeeper {
   JobId job_{};
   std::filesystem::path shadows_;
   std::optional<std::filesystem::path> home_of_all_;
+  DiskWatch watch_;
   WorkerChanges::Context context_;
   std::map<std::filesystem::path, Notebook> notebooks_;
   std::map<std::string, Notebook*> notebook_by_folder_;

@@ -3,9 +3,19 @@
 #pragma once
 
 #include <set>
+#include <stdexcept>
 #include <string>
 
+namespace polder {
+class DiskWatch;
+}
+
 namespace polder::changes {
+
+// A fault of the machine, and not of the job. The worker gets no answer, and so does not save.
+struct SyncFailed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 class Unsynced {
  public:
@@ -13,7 +23,9 @@ class Unsynced {
   void add(const std::string& name);
   void add_tree(const std::string& name) { trees_.insert(name); }
 
-  void sync();  // throws std::system_error if a disk has lost bytes
+  // Throws std::system_error if a disk may have lost bytes, and then keeps its names.
+  void sync(DiskWatch* watch = nullptr);
+  const std::set<std::string>& names() const { return names_; }
 
  private:
   std::set<std::string> names_;

@@ -353,7 +353,9 @@ void WorkerChanges::note(const Change& change, pid_t process) {
     OpenRepeat& repeat = open_repeats_[name];
     repeat = {std::max(repeat.kind, kind), process, stamp_of_link(name)};
   }
-  renamed_with.empty() ? unsynced_.add(name) : unsynced_.add_tree(name);
+  const bool is_in_vain = ::access(fs::path(name).parent_path().c_str(), W_OK) < 0 &&
+                          errno == EROFS && ::access(name.c_str(), W_OK) < 0;
+  if (!is_in_vain) renamed_with.empty() ? unsynced_.add(name) : unsynced_.add_tree(name);
   if (execution_.is_on_way_back) {
     if (kind != Kind::kRemove) note_if_remade(name);
     if (!is_repeat || !replaces(kind)) return;
@@ -628,7 +630,19 @@ bool WorkerChanges::sync(pid_t worker) {
     unsynced_.add(name);
     holds_a_file = true;
   }
-  unsynced_.sync();
+  try {
+    unsynced_.sync(context_.watch);
+  } catch (const std::system_error& error) {
+    // A second sync may pass, so the replay must not trust what these files seem to hold.
+    for (const std::string& name : unsynced_.names()) {
+      Notebook& notebook = context_.notebook_for(name);
+      if (!notebook.notes_on(name).contains(author())) continue;
+      const Moment first = notebook.notes_on(name).at(author()).first;
+      notebook.add(name, author(), {.first = first, .last = first, .has_versions = true});
+      context_.flush(notebook);
+    }
+    throw SyncFailed(error.what());
+  }
   context_.sync_notebooks();
   return holds_a_file;
 }

@@ -23,6 +23,7 @@ class WorkerChanges {
     std::function<Notebook&(const std::string& name)> notebook_for;
     std::function<void(Notebook&)> flush;
     std::function<void()> sync_notebooks;
+    DiskWatch* watch = nullptr;
   };
 
   WorkerChanges(const Context& context, Execution execution, Descriptor page,

@@ -61,7 +61,8 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
            posted_to(loop,
                      [this](const NamedEntry& entry) {
                        on_input_(input::EntrySet{kAcceptedEntry, entry});
-                     })}),
+                     }),
+           posted_to(loop, [this](const std::string& why) { on_input_(input::DiskFailed{why}); })}),
       thread_([this] {
         const auto until_stopped = asio::make_work_guard(server_loop_);
         server_loop_.run();

@@ -38,7 +38,9 @@ class Gate {
 
   // Any thread may keep it beyond this object.
   RecordGuard record_guard() const;
-  Duration disk_standstill(Time now) { return log_->standstill(now); }
+  Duration disk_standstill(Time now) {
+    return std::max(log_->standstill(now), server_.order().disk_standstill(now));
+  }
 
   const std::optional<std::string>& failure() const { return failure_; }
   const std::set<std::string>& hints() const { return hints_; }

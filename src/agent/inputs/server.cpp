@@ -39,6 +39,8 @@ void Server::guarded(const std::function<void()>& work) {
   if (has_failed_) return;
   try {
     work();
+  } catch (const changes::SyncFailed& error) {
+    handlers_.disk_failed(error.what());
   } catch (const std::runtime_error& error) {
     has_failed_ = true;
     is_settled_ = false;

@@ -24,6 +24,7 @@ class Server {
     std::function<void(std::string)> failed;   // then it never settles or answers again
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
     std::function<void(NamedEntry)> accepted;
+    std::function<void(std::string)> disk_failed;
   };
 
   Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,

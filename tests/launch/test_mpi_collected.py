@@ -34,15 +34,19 @@ def results_of(lab, job):
     return {path.name: path.read_text() for path in lab.work.glob("results/[!.]*")}
 
 
+def lose_rank_2(lab, job):
+    machines = job.wait_for(lambda now: now["pods"] and now["pods"][0]["protected"])["machines"]
+    lab.power_off(next(one["id"] for one in machines if 2 in (w["rank"] for w in one["workers"])))
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"])
+
+
 @pytest.mark.parametrize("after_a_save", ["", "_and_run_a_command", "_and_look"])
 def test_a_moved_rank_does_not_replace_a_later_file(lab, launch, after_a_save):
     job = launch("take_turns" + after_a_save, 50) if after_a_save else launch("take_turns")
     wait_until(lambda: "at fault" in job.stdout, "the gate")
     if after_a_save:
         wait_for_work(job)
-    machines = job.wait_for(lambda now: now["pods"] and now["pods"][0]["protected"])["machines"]
-    lab.power_off(next(one["id"] for one in machines if 2 in (w["rank"] for w in one["workers"])))
-    job.wait_for(lambda now: now["pods"][0]["rollbacks"])
+    lose_rank_2(lab, job)
     assert results_of(lab, job) == {"warning": "final"}
 
 
@@ -60,3 +64,22 @@ def test_the_last_files_before_a_power_cut_arrive(lab, ssh, launch):
         lab.power_on(host)
         ssh.serve(host)
     assert results_of(lab, launch("frames")) == {str(number): "x" for number in range(180)}
+
+
+def test_what_a_command_writes_after_a_stop_arrives(lab, launch):
+    job = launch("pack_after_the_stop")
+    wait_until(lambda: "at fault" in job.stdout, "the gate")
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    (lab.shared / "pack").touch()
+    wait_until(lambda: any((lab.disk(h) / "results/packed").exists() for h in lab.names), "it")
+    assert results_of(lab, launch("pack_after_the_stop")) == {"packed": "whole"}
+
+
+def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):
+    job = launch("rename_large_frames", 50)
+    wait_until(lambda: "at fault" in job.stdout, "the gate")
+    wait_for_work(job)
+    lose_rank_2(lab, job)
+    (lab.shared / "gate-fault").touch()
+    assert job.finish().status == 1 and "goes on with results/draft/frame" in job.stderr

@@ -264,6 +264,14 @@ def test_a_removed_name_on_another_disk(ordeal):
     assert ordeal.answer() == "today"
 
 
+def test_a_name_that_was_absent_when_the_rank_removed_it(ordeal):
+    ordeal.case = "removes_what_is_absent"
+    (ordeal.home / "input").unlink()
+    ordeal.other_disk()
+    os.utime(ordeal.home / "input", (0, 0))
+    assert ordeal.answer() == "today"
+
+
 def test_a_newer_file_of_a_removed_name_may_be_a_delivery(ordeal):
     ordeal.case = "removes_input"
     ordeal.other_disk()

@@ -201,9 +201,8 @@ std::set<std::string> ChangeMaker::names_made_by(const Change& change) {
 
 // `--collect` takes all that a rollback or a resume goes back over to be written again.
 void ChangeMaker::tell_again(const Change& change) {
+  if (change.kind == kCommand) return tell_of_files_on(ticket());
   std::set<std::string> names = names_made_by(change);
-  std::erase_if(names,
-                [](const std::string& name) { return S_ISDIR(status_of(name, false).mode); });
   if (change.kind == kRename) names.insert(change.text);
   if (change.is_of_content() || change.kind == kCreateNew) names.insert(change.path);
   for (const std::string& name : names) write_notice::tell_of_name(AT_FDCWD, name.c_str());

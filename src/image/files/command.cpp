@@ -24,6 +24,7 @@ namespace {
 // head, and the list of os/ipc/write_notice.hpp follows.
 constexpr std::string_view kBegun = " ";
 constexpr std::size_t kHeadBytes = 16;
+constexpr const char* kUnheard = ".unheard";
 constexpr int kAnswerDescriptor = 3;
 constexpr std::size_t kPipeBytes = 1 << 16;
 
@@ -135,6 +136,25 @@ std::set<std::string> names_on_ticket(const std::string& ticket) {
   return names;
 }
 
+void tell_of_files_on(const std::string& ticket) {
+  for (const std::string& name : names_on_ticket(ticket)) {
+    if (!S_ISDIR(status_of(name, false).mode)) write_notice::tell_of_name(AT_FDCWD, name.c_str());
+  }
+}
+
+void tell_of_unheard_commands(Notebooks& books) {
+  const std::shared_ptr<Notebook> home = books.home();
+  if (!home) return;
+  const std::string running = suffix_of_background(books.author().rank);
+  for (std::filesystem::path path : list_directory(home->file(""))) {
+    if (path.native().ends_with(running + kUnheard)) {
+      ::syscall(SYS_unlink, path.c_str());
+      path.replace_extension();
+    }
+    if (path.native().ends_with(running)) tell_of_files_on(path.replace_extension());
+  }
+}
+
 long run_command(const Change& command) {
   return status_at_end_of(spawn(shell_for(command.path, command.text)));
 }
@@ -178,6 +198,8 @@ int mind_command(const std::string& ticket, const std::string& folder, const std
   const bool is_heard = ::write(answer.get(), result.data(), result.size()) > 0;
   answer = {};
   family.await_all();
+  const char* const agent = std::getenv(write_notice::kPageVariable);
+  if (background && agent != nullptr && !stat_unseen(agent)) create_unseen(mark + kUnheard);
   if (background) sync_disks();
   ::syscall(SYS_unlink, mark.c_str());
   return is_heard ? 0 : 1;

@@ -15,6 +15,10 @@ inline constexpr const char* kMinderOption = "--mind-command";
 // The real paths of what that command's processes have written or made so far.
 std::set<std::string> names_on_ticket(const std::string& ticket);
 
+void tell_of_files_on(const std::string& ticket);  // the agent
+// Those of this rank that have gone on in the background without an agent to hear them.
+void tell_of_unheard_commands(Notebooks& books);
+
 std::string name_of_ticket(const Author& author);
 
 // The command's status, or none if it was begun and cut short. An empty file is a fresh ticket.

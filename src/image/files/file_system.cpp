@@ -7,7 +7,6 @@
 #include <ranges>
 
 #include "image/files/command.hpp"
-#include "os/ipc/write_notice.hpp"
 
 namespace polder::image {
 namespace {
@@ -320,10 +319,10 @@ void FileSystem::take_in_nameless() {
   }
 }
 
-void FileSystem::adopt_made_names() {
+void FileSystem::adopt_made_names(Absence absence) {
   const std::set<std::string> names = std::exchange(made_names_, {});
   if (!books_.are_kept()) return;
-  const auto look = [&] { return books_.open_home(), find_at(names, books_); };
+  const auto look = [&] { return books_.open_home(), find_at(names, absence, books_); };
   for (const Finding& finding : log_.get(ObservedLog::Topic::kFindings, look))
     written_.adopt(finding);
 }
@@ -386,6 +385,10 @@ long FileSystem::await(const Change& change) {
   if (const long failure = foresee_failure(change); failure < 0) {
     nodes_.note_staying();
     if (change.kind == kMakeFolder) adopt_folder(change.path);
+    if (change.kind == kRemove && failure == -ENOENT && !written_.has_removed(change.path)) {
+      made_names_ = {real_path(change.path, false)};
+      adopt_made_names(Absence::kCounts);
+    }
     return failure;
   }
   held_.push_back(change);
@@ -437,6 +440,7 @@ void FileSystem::restore(bool is_replaying) {
   snapshots_.restore([&] { written_.restore(); });
   nodes_.restore(is_replaying);
   require_no_command_cut_short(books_);
+  tell_of_unheard_commands(books_);
 }
 
 // In a replay the disk may be further than the program.
@@ -454,9 +458,8 @@ void FileSystem::prepare_save(bool is_replaying) {
 
 void FileSystem::finish() {
   maker_.require_none_lost();
-  const char* const collects = std::getenv(write_notice::kCollectsVariable);
   if (!std::exchange(has_finished_, true))
-    require_no_command_cut_short(books_, collects != nullptr && *collects != '\0');
+    require_no_command_cut_short(books_, are_results_collected());
 }
 
 }  // namespace polder::image

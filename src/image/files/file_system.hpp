@@ -81,7 +81,7 @@ class FileSystem {
   void copy_into_image(FileNode& file, const FileStatus& status);
   void prepare_loss_of_name(const std::string& path, const std::string& successor);
   void take_in_nameless();
-  void adopt_made_names();
+  void adopt_made_names(Absence absence = Absence::kIsLeftOut);
   void adopt_folder(const std::string& path);  // unless the rank has made it
   long foresee_failure(const Change& change);
 

@@ -6,19 +6,22 @@
 
 namespace polder::image {
 
-std::vector<Finding> find_at(const std::set<std::string>& real_paths, Notebooks& books) {
+std::vector<Finding> find_at(const std::set<std::string>& real_paths, Absence absence,
+                             Notebooks& books) {
   std::vector<Finding> found;
   NotebookSet noted;
   std::uint64_t kept_bytes = 0;
   for (const std::string& path : real_paths) {
     const auto entry = stat_unseen(path, false);
-    if (!entry || path.find(kUndoPrefix) != std::string::npos) continue;
-    const mode_t mode = entry->st_mode;
-    if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) continue;
+    const mode_t mode = entry ? entry->st_mode : 0;
+    const bool counts =
+        entry ? S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) : absence == Absence::kCounts;
+    if (!counts || path.find(kUndoPrefix) != std::string::npos) continue;
     const Place place = books.find(path);
     if (!place.book) continue;
     Finding finding{from_start(path), {0, status_unseen(path), books.stamp_for(place)}};
     finding.outcome.after.mode = mode;
+    if (!entry) finding.outcome.after.changed_ns = time_of_day_ns();
     std::error_code gone;
     if (S_ISLNK(mode)) finding.bytes = std::filesystem::read_symlink(path, gone);
     if (S_ISREG(mode)) {

@@ -1,5 +1,5 @@
 // What a rank has brought about or made sure of, and not written itself: the files and folders of
-// its commands, its links, and a folder that was there when it went to make it.
+// its commands, its links, a folder that it went to make, and a name that it went to remove.
 #pragma once
 
 #include "image/files/notebooks.hpp"
@@ -14,8 +14,11 @@ struct Finding {
   POLDER_FIELDS(path, outcome, bytes, beginning)
 };
 
+enum class Absence : bool { kIsLeftOut, kCounts };
+
 // Notes that this disk has them. A path with no notes in reach is left out, as nothing could tell
 // its disk from another.
-std::vector<Finding> find_at(const std::set<std::string>& real_paths, Notebooks& books);
+std::vector<Finding> find_at(const std::set<std::string>& real_paths, Absence absence,
+                             Notebooks& books);
 
 }  // namespace polder::image

@@ -13,6 +13,7 @@
 
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
+#include "os/ipc/write_notice.hpp"
 
 namespace polder::image {
 
@@ -167,6 +168,11 @@ Descriptor open_to_read(const std::string& path) {
 void tell_of_reading(const std::string& path, const input_socket::Part& what) {
   input_socket::Path unused;
   input_socket::ask(input_socket::Act::kReadParts, AT_FDCWD, path.c_str(), unused, {&what, 1});
+}
+
+bool are_results_collected() {
+  const char* const collects = std::getenv(write_notice::kCollectsVariable);
+  return collects != nullptr && *collects != '\0';
 }
 
 Descriptor open_to_write(const std::string& path) {

@@ -66,6 +66,8 @@ bool is_open_elsewhere(const Descriptor& file);
 // The result of a call of the C library, as Linux gives it: a failure is its error's negative.
 inline long or_error(long result) { return result < 0 ? -errno : result; }
 
+bool are_results_collected();
+
 Descriptor open_to_read(const std::string& path);
 void tell_of_reading(const std::string& path, const input_socket::Part& what);  // the agent
 Descriptor open_to_write(const std::string& path);                              // whatever its mode

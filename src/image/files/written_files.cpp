@@ -55,7 +55,10 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
   if (change.is_of_content()) note_content(files_[change.path], change, outcome);
   if (change.kind == kSetMode && has(change.path))
     files_[change.path].last.after.mode = S_IFREG | change.number;
-  removed_.erase(change.kind == kRename ? change.text : change.path);
+  if (const std::string& name = change.kind == kRename ? change.text : change.path;
+      !removed_.empty() && removed_.erase(name) == 0 &&
+      (!change.is_of_content() || change.kind == kCreate))
+    removed_.erase(from_start(real_path(name, false)));
   const bool moves = change.kind == kRename && change.path != change.text;
   if (change.kind == kRemove) forget(change.path);
   if (moves) rename(change.path, change.text, outcome);
@@ -64,6 +67,11 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
 
 void WrittenFiles::adopt(const Finding& finding) {
   const auto& [path, outcome, bytes, beginning] = finding;
+  if (outcome.after.mode == 0) {
+    forget(path);
+    removed_[path] = outcome;
+    return;
+  }
   removed_.erase(path);
   const std::string folder = S_ISDIR(outcome.after.mode) ? path : folder_of(path);
   bring_folder(folder, folders_.try_emplace(folder, outcome.stamp).first->second);
@@ -463,6 +471,7 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
     if (is_within(next->first, from) && !bring(next->first)) absent.push_back(next->first);
   }
   for (const std::string& path : absent) {
+    if (are_results_collected()) refuse_lost(path);  // it would never arrive under its new name
     const Place place = books_.open(real_path(renamed(path, from, to)));
     place.book->set_has(place.path, books_.author().now(), false);
   }

@@ -25,6 +25,9 @@ class WrittenFiles {
 
   bool has(const std::string& path) const { return files_.contains(path); }
   bool has_folder(const std::string& path) const { return folders_.contains(path); }
+  bool has_removed(const std::string& path) const {
+    return removed_.contains(from_start(real_path(path, false)));
+  }
   void note(const Change& change, const Outcome& outcome);
   void adopt(const Finding& finding);
   void note_size(const std::string& path, std::uint64_t size);  // which may show other writers

@@ -26,6 +26,21 @@ void pack_in_the_background() {
   if (rank == 1) must(std::system("(printf begun; sleep 3; printf ended) > results/packed &") == 0);
 }
 
+void pack_after_the_stop() {
+  mkdir("results", 0700);
+  const char* const line =
+      "(until [ -e $GATES/pack ]; do sleep 0.1; done; printf whole > results/packed) &";
+  if (rank == 1) must(std::system(line) == 0);
+  gate("fault");
+}
+
+void rename_large_frames() {
+  if (rank == 2) mkdir("results", 0700), mkdir("results/draft", 0700);
+  if (rank == 2) put("results/draft/frame", std::string(2 << 20, 'x'));
+  gate("fault");
+  if (rank == 2) must(rename("results/draft", "results/final") == 0);
+}
+
 // They write as fast as they can, so some files are always newer than their agent's last notice.
 void frames() {
   mkdir("results", 0700);
@@ -43,5 +58,6 @@ void frames() {
 int main(int count, char** words) {
   return run_case(count, words,
                   {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
-                   CASE(pack_in_the_background), CASE(frames)});
+                   CASE(pack_in_the_background), CASE(pack_after_the_stop),
+                   CASE(rename_large_frames), CASE(frames)});
 }

@@ -135,6 +135,12 @@ void passes_on_a_variable() {
     must(std::system("printf $LATE > seen") == 0), say(std::getenv("LATE") + get("seen"));
 }
 
+void removes_what_is_absent() {
+  if (rank == 0) must(unlink("input") != 0);
+  gate("fault");
+  if (rank == 0) put("input", "today", O_APPEND), say(get("input"));
+}
+
 void hands_over() {
   if (rank == 0) put("state", "first");
   gate("start");
@@ -429,6 +435,7 @@ int main(int count, char** words) {
                    CASE(overwrites_as_fortran_does),
                    CASE(renames_its_folder),
                    CASE(passes_on_a_variable),
+                   CASE(removes_what_is_absent),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

@@ -88,6 +88,8 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
 Ending ending_by_exception(const std::string& machine) {
   try {
     throw;
+  } catch (const PortUnavailable& error) {
+    return {.outcome = Outcome::kRefused, .reason = error.what(), .was_alone = true};
   } catch (const UsageError& error) {
     return {Outcome::kRefused, error.what()};
   } catch (const std::bad_alloc&) {

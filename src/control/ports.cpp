@@ -64,7 +64,7 @@ asio::ip::tcp::acceptor listen_on(asio::io_context& loop, const std::string& add
       return {loop, {asio::ip::make_address(parts.host), parts.port}};
     } catch (const std::system_error& error) {
       if (error.code() != asio::error::address_in_use || now() > deadline) {
-        throw UsageError(fmt::format(
+        throw PortUnavailable(fmt::format(
             "cannot listen on {}: {}. An agent needs {} free ports in a row; choose another port.",
             format_address(parts), error.code().message(), kPortsPerAgent));
       }

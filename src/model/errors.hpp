@@ -11,6 +11,11 @@ struct Malformed : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// It says nothing of the job, which other hosts may well run.
+struct PortUnavailable : UsageError {
+  using UsageError::UsageError;
+};
+
 [[noreturn]] void broken_invariant(const char* condition, const char* file, int line);
 
 }  // namespace polder

@@ -180,7 +180,9 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::DiskFailed& failed) { note_failure(failed); },
           [&](input::Printed& printed) {
-            context_.decisions.has_kept_lines |= printed.is_only_kept;
+            JobDecisions& decisions = context_.decisions;
+            if (printed.is_only_kept && !std::exchange(decisions.has_kept_lines, true))
+              decisions.first_kept_byte = decisions.printed_bytes;
             pod_member_->note_printed();
           },
           [&](input::PrintFailed& failed) { context_.conclude(Outcome::kHalted, failed.reason); },

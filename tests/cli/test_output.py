@@ -114,6 +114,7 @@ def test_a_job_outlives_its_reader_and_says_where_the_lines_are(start, pipe):
 def test_messages_that_cannot_be_written_are_kept(start):
     job = start("2> /dev/full", chatter(1, 2, 5, "stderr"))
     assert job.finish().status == 0
+    assert (job.directory / "unread-messages").stat().st_mode & 0o077 == 0
     kept = (job.directory / "unread-messages").read_text().splitlines()
     assert "[pod 0 rank 2] 2:1 xxxxx" in kept and kept[-1] == "polder: finished"
 

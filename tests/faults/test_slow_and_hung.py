@@ -60,6 +60,11 @@ def test_a_pod_of_two_machines_has_its_second_try_on_the_other(start_toiler, tmp
     assert job.finish().status == 0 and HANG in job.stderr
 
 
+def test_a_worker_that_hangs_at_its_exit_is_ended(start_toiler):
+    result = start_toiler("--shape 4 --local 1", "exit").finish()
+    assert result.status == 0 and "rank 3," in result.stderr
+
+
 def test_a_frozen_owner_of_an_array_on_demand_is_ended(start_toiler):
     result = start_toiler("--shape 2x3 --local 6 --spares 1", "owner").finish()
     assert (result.status, result.stdout) == (0, "4\n")

@@ -77,7 +77,13 @@ int main(int, char** words) {
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
 
+  static bool hangs_at_exit = false;
+  std::atexit([] {
+    if (hangs_at_exit) pause();
+  });
+
   polder::Job job;
+  hangs_at_exit = plot == "exit" && job.rank() == 3 && create_directory(folder / "stuck");
   const auto total = job.state<long>("total");
   if (plot == "two") toil_one_step_apart(job, length);
   if (plot == "owner") freeze_an_owner_and_read_it(job, folder);

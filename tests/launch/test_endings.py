@@ -120,6 +120,44 @@ def test_no_hub_takes_localhost_for_itself(lab, ssh, launch, ticker):
     assert "in use" not in job.stderr and (job.directory / "disk0").exists()
 
 
+def test_a_spare_whose_port_is_taken_is_named_and_left_out(lab, ssh, launch, ticker):
+    ssh.serve(HEAD)
+    lab.serve(HEAD, "/usr/bin/python3", "-m", "http.server", "7400")
+    lab.wait_for_port(HEAD, 7400)
+    (lab.work / "hosts").write_text("a\nb\nc\nlocalhost\n")
+    (lab.work / "login").write_text(
+        'case "$*" in *" c "*relay) until [ -e go ]; do sleep 0.1; done;; esac; exec "$@"'
+    )
+    job = launch("--spares", "1", login="sh login")
+    wait_until(lambda: "cannot listen" in job.stderr, "the complaint")
+    (lab.work / "go").touch()
+    assert ticker.finish(job) == ticker.LINES and "on localhost: cannot listen" in job.stderr
+
+
+def test_a_stop_reaches_a_launcher_that_is_still_asking_its_hosts(lab, launch):
+    job = launch()
+    job.wait_for_superstep(2)
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    (lab.work / "hosts").write_text("a\nb\nc\nlocalhost\n")
+    (lab.work / "login").write_text(
+        'case "$*" in *relay) touch asked; until [ -e go ]; do sleep 0.1; done;; esac; exec "$@"'
+    )
+    job = launch("--spares", "1", login="sh login")
+    wait_until((lab.work / "asked").exists, "the survey")
+    stop = f"(sleep 3; touch go) & {program('polder')} stop --dir job"
+    assert run(*lab.on(HEAD), "sh", "-c", stop).status == 0
+    assert job.finish().status == 75
+
+
+def test_a_second_signal_that_reaches_no_host_claims_no_halt(lab, launch):
+    job = launch()
+    job.wait_for_superstep(2)
+    lab.run(HEAD, "ip", "rule", "add", *BLOCKED)
+    job.launcher.send_signal(signal.SIGUSR2)
+    assert job.finish().status == 69
+
+
 def test_a_job_does_not_need_room_on_the_launchers_disk(lab, launch, ticker):
     lab.run(HEAD, "sh", "-ec", "mkdir job; mount -t tmpfs -o size=2m none job")
     job = launch("--cut-off-after", "5")

@@ -119,7 +119,7 @@ void cut_back(int descriptor, const fs::path& path, std::uint64_t size,
   const fs::path draft = fs::path(path) += kTemporarySuffix;
   std::error_code error;
   fs::remove(draft, error);
-  error = append_lines(draft, cut + older + read_lines(file));
+  error = append_lines(draft, cut + older + read_lines(file), 0644);
   if (!error) fs::rename(draft, path, error);
   if (error) return void(fs::remove(draft, error));
   write_fully(descriptor, kSeal);

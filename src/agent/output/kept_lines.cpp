@@ -60,14 +60,9 @@ bool has_kept_lines(const fs::path& disk) {
   return first < end || !held_lines(disk).empty();
 }
 
-void hold_kept_lines(const fs::path& disk, const fs::path& folder) {
-  for (const HeldLines& held : folder == disk ? std::vector<HeldLines>() : held_lines(disk)) {
-    hold(folder, held.place, read_file(held.path));
-    fs::remove(held.path);
-  }
+std::vector<std::pair<LinePlace, std::string>> read_kept_lines(const fs::path& disk) {
+  std::vector<std::pair<LinePlace, std::string>> kept;
   const fs::path output = disk / kOutputFile;
-  if (!ReceiptFile::exists_in(disk) || !fs::exists(output)) return;
-  number_lines_of_earlier_release(disk);
   auto [first, end] = kept_span(disk);
   for (const auto origins = first < end ? read_origins(disk) : std::vector<LineOrigin>();
        const LineOrigin& origin : std::views::reverse(origins)) {
@@ -77,9 +72,21 @@ void hold_kept_lines(const fs::path& disk, const fs::path& folder) {
     std::ifstream stream(output);
     if (!stream.seekg(static_cast<std::streamoff>(start)).read(text.data(), std::ssize(text)))
       throw std::system_error(EIO, std::generic_category(), "cannot read " + output.string());
-    hold(folder, origin.place + (start - origin.offset), text);
+    kept.emplace_back(origin.place + (start - origin.offset), std::move(text));
     end = start;
   }
+  return kept;
+}
+
+void hold_kept_lines(const fs::path& disk, const fs::path& folder) {
+  for (const HeldLines& held : folder == disk ? std::vector<HeldLines>() : held_lines(disk)) {
+    hold(folder, held.place, read_file(held.path));
+    fs::remove(held.path);
+  }
+  const fs::path output = disk / kOutputFile;
+  if (!ReceiptFile::exists_in(disk) || !fs::exists(output)) return;
+  number_lines_of_earlier_release(disk);
+  for (const auto& [place, text] : read_kept_lines(disk)) hold(folder, place, text);
   fs::remove(output);
 }
 

@@ -27,6 +27,9 @@ std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t of
 // Of a disk whose agent has ended.
 bool has_kept_lines(const std::filesystem::path& disk);
 
+// Those in `output`, the last first.
+std::vector<std::pair<LinePlace, std::string>> read_kept_lines(const std::filesystem::path& disk);
+
 // Moves them from `output` to held files in that folder, which may be the disk.
 void hold_kept_lines(const std::filesystem::path& disk, const std::filesystem::path& folder);
 

@@ -37,6 +37,19 @@ std::vector<HeldLines> held_in(const LineFolders& folders) {
   return all;
 }
 
+// The job can do without all but the first.
+std::vector<Descriptor> open_marks(const std::vector<fs::path>& paths) {
+  std::vector<Descriptor> files;
+  for (const fs::path& path : paths) {
+    Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    const int error = file ? ::posix_fallocate(file.get(), 0, sizeof(PrintedMark)) : errno;
+    if (error == 0) files.push_back(std::move(file));
+    if (files.empty())
+      throw std::system_error(error, std::generic_category(), "cannot write " + path.string());
+  }
+  return files;
+}
+
 }  // namespace
 
 // Locks the mark, and reads what others have added to it. It is written in place, so that needs no
@@ -44,19 +57,14 @@ std::vector<HeldLines> held_in(const LineFolders& folders) {
 class LineLog::Turn {
  public:
   explicit Turn(LineLog& log) {
-    if (!log.file_) {
-      const std::string failure = "cannot write " + log.mark_path().string();
-      Descriptor file(
-          checked(::open(log.mark_path().c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), failure));
-      if (const int error = ::posix_fallocate(file.get(), 0, sizeof(PrintedMark)))
-        throw std::system_error(error, std::generic_category(), failure);
-      log.file_ = std::move(file);
-    }
-    file_ = log.file_.get();
+    if (log.files_.empty()) log.files_ = open_marks(log.mark_paths());
+    file_ = log.files_.front().get();
     while (::flock(file_, LOCK_EX) != 0 && errno == EINTR) continue;
-    PrintedMark found;
-    std::ignore = ::pread(file_, &found, sizeof found, 0);
-    log.mark_.add(found);
+    for (const Descriptor& file : log.files_) {
+      PrintedMark found;
+      std::ignore = ::pread(file.get(), &found, sizeof found, 0);
+      log.mark_.add(found);
+    }
   }
   Turn(const Turn&) = delete;
   ~Turn() { ::flock(file_, LOCK_UN); }
@@ -65,9 +73,10 @@ class LineLog::Turn {
   int file_ = -1;
 };
 
-fs::path LineLog::mark_path() const {
-  return (folders_.archive.empty() ? folders_.own : folders_.archive) /
-         fmt::format("{}{:016x}", kMarkPrefix, index(job_));
+std::vector<fs::path> LineLog::mark_paths() const {
+  const std::string name = fmt::format("{}{:016x}", kMarkPrefix, index(job_));
+  if (folders_.archive.empty()) return {folders_.own / name};
+  return {folders_.archive / name, folders_.own / name};
 }
 
 std::vector<HeldLines> LineLog::held() const {
@@ -78,14 +87,16 @@ std::vector<HeldLines> LineLog::held() const {
 
 // A mark that a power cut took back would make a gap of lines that are printed.
 void LineLog::note(bool syncs) {
-  std::ignore = ::pwrite(file_.get(), &mark_, sizeof mark_, 0);
-  if (syncs) ::fdatasync(file_.get());
+  for (const Descriptor& file : files_) {
+    std::ignore = ::pwrite(file.get(), &mark_, sizeof mark_, 0);
+    if (syncs) ::fdatasync(file.get());
+  }
 }
 
-void LineLog::begin(std::uint64_t run) {
+void LineLog::begin(std::uint64_t run, std::uint64_t byte) {
   const Turn turn(*this);
   if (mark_.end_of(run)) return;
-  mark_.add({run, 0, 0});
+  mark_.add({run, byte, byte});
   note(true);
 }
 
@@ -173,7 +184,8 @@ bool LineLog::holds_lines(std::uint64_t before_run) const {
 }
 
 bool LineLog::take_gaps() {
-  if (!fs::exists(mark_path())) return false;
+  if (std::ranges::none_of(mark_paths(), [](const fs::path& path) { return fs::exists(path); }))
+    return false;
   const Turn turn(*this);
   if (std::exchange(mark_.reported_gaps, mark_.gaps) == mark_.gaps) return false;
   note(true);
@@ -190,12 +202,16 @@ bool LineLog::set_other_jobs_aside() const {
     return !append_lines(folders_.own / kUnreadOutputFile, lines);
   };
   for (const JobId other : others) LineLog(folders_, other).catch_up(set_aside, kAllRuns);
-  for (const fs::path& path : list_directory(mark_path().parent_path())) {
-    if (path.filename().string().starts_with(kMarkPrefix) && path != mark_path()) fs::remove(path);
+  for (const fs::path& own : mark_paths()) {
+    for (const fs::path& path : list_directory(own.parent_path())) {
+      if (path.filename().string().starts_with(kMarkPrefix) && path != own) fs::remove(path);
+    }
   }
   return has_set_aside;
 }
 
-void LineLog::forget_mark() const { fs::remove(mark_path()); }
+void LineLog::forget_mark() const {
+  for (const fs::path& path : mark_paths()) fs::remove(path);
+}
 
 }  // namespace polder

@@ -11,7 +11,7 @@
 
 namespace polder {
 
-// The mark is in the archive, which every launcher sees, or without one in the printer's folder.
+// The mark is in the archive, which every launcher sees, and in the printer's folder.
 struct LineFolders {
   std::filesystem::path own;
   std::filesystem::path archive;  // empty for none
@@ -23,8 +23,8 @@ class LineLog {
 
   LineLog(LineFolders folders, JobId job) : folders_(std::move(folders)), job_(job) {}
 
-  // The run's lines are due from its first byte. Those of any other begin with the first at hand.
-  void begin(std::uint64_t run);
+  // The run's lines are due from that byte. Those of any other begin with the first at hand.
+  void begin(std::uint64_t run, std::uint64_t byte = 0);
 
   // Writes those that are new, or holds them. False if neither can be done.
   bool print(LinePlace place, std::string_view lines, const WriteLines& write);
@@ -49,7 +49,7 @@ class LineLog {
  private:
   class Turn;
 
-  std::filesystem::path mark_path() const;
+  std::vector<std::filesystem::path> mark_paths() const;
   std::vector<HeldLines> held() const;
   void note(bool syncs);
   bool write_new(LinePlace place, std::string_view lines, const WriteLines& write);
@@ -58,8 +58,8 @@ class LineLog {
 
   LineFolders folders_;
   JobId job_;
-  Descriptor file_;
-  PrintedMark mark_;  // as of the last turn. It has what the disk may have refused
+  std::vector<Descriptor> files_;  // the first has the lock
+  PrintedMark mark_;               // as of the last turn. It has what the disk may have refused
 };
 
 }  // namespace polder

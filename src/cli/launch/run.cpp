@@ -209,8 +209,11 @@ int run_job(RunOptions options) {
   if (launches_locally(options) || launches_remotely(options))
     spare_job_of_this_allocation(options);
   std::optional<Fleet> fleet;
+  std::optional<DirectoryLock> lock;
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
+    // Asking the hosts may take long, and a stop finds the launcher by this.
+    if (exists(options.directory / kLockFile)) lock = DirectoryLock::try_take(options.directory);
     options.former_job = remote::find_meant_job(options, *fleet);
     if (fleet->uses_slurm && !options.port) options.port = remote::find_free_ports(options, *fleet);
     options.machines = fleet->machines;
@@ -232,13 +235,13 @@ int run_job(RunOptions options) {
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {
-    const DirectoryLock lock(options.directory);
+    lock.emplace(options.directory);
     return exit_status(run_agent(*agent));  // its launcher does the talking
   }
 
   const std::string opening = fleet ? describe(*fleet) : memory_budget(options, settings);
   claim_folder(options.directory, agent ? FolderUse::kMachine : FolderUse::kJob);
-  const DirectoryLock lock(options.directory);
+  if (!lock) lock.emplace(options.directory);
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
   if (!agent && options.start_over) settings.former_job = own_archived_job(options);

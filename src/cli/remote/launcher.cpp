@@ -398,7 +398,7 @@ Ending RemoteRun::run() {
         return *found;
       }
       job = let_agents_exit(*found);
-      if (sight.is_hidden && sight.is_interrupted && !have_most_ended())
+      if (sight.is_interrupted && (sight.is_hidden || is_hidden(job)) && !have_most_ended())
         return remote::out_of_reach(job.job_save);
       note_earlier_finish(job);
       return check_results(job.ending.value_or(*found), job);

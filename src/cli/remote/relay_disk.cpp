@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/disk/folder.hpp"
+#include "agent/output/kept_lines.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/status/machine_status.hpp"
 #include "model/errors.hpp"
@@ -63,6 +64,19 @@ void mention_other_saves(const Order& order, const fs::path& disk, int messages)
         write_fully(messages, fmt::format("polder: {} holds an unfinished save of --dir {}, which "
                                           "only a run with that --dir resumes\n",
                                           order.name, job.string()));
+  }
+}
+
+void gather_kept_lines(const Order& order, const fs::path& disk) {
+  for (const fs::path& other : disks_of(order.scratch, order.owner)) {
+    try {
+      if (was_taken_by(other, order.run)) continue;
+      const auto kept = read_kept_lines(other);
+      if (was_taken_by(other, order.run)) continue;  // so its files may have changed meanwhile
+      for (const auto& [place, text] : kept) std::ignore = hold_lines(disk, place, text);
+    } catch (const std::system_error&) {
+      continue;  // the launcher names what stays missing
+    }
   }
 }
 

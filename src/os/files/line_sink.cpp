@@ -95,8 +95,9 @@ std::error_code write_all_or_none(int file, std::string_view lines) {
   return error;
 }
 
-std::error_code append_lines(const std::filesystem::path& file, std::string_view lines) {
-  const Descriptor opened(::open(file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644));
+std::error_code append_lines(const std::filesystem::path& file, std::string_view lines,
+                             mode_t mode) {
+  const Descriptor opened(::open(file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, mode));
   return opened ? write_all_or_none(opened.get(), lines) : last_error();
 }
 

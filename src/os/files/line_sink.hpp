@@ -14,7 +14,8 @@ std::error_code write_fully(int descriptor, std::string_view text);
 
 // A file gets all of `lines` or none.
 std::error_code write_all_or_none(int file, std::string_view lines);
-std::error_code append_lines(const std::filesystem::path& file, std::string_view lines);
+std::error_code append_lines(const std::filesystem::path& file, std::string_view lines,
+                             mode_t mode = 0600);
 // The same to a file that exists, and they outlast a power cut.
 std::error_code append_durably(const std::filesystem::path& file, std::string_view lines);
 

@@ -223,9 +223,10 @@ Listener::Listener(asio::io_context& loop, TlsContext tls, const HostPort& addre
     acceptor_ = tcp::acceptor(loop, {asio::ip::make_address(address.host), address.port});
   } catch (const std::system_error& error) {
     const bool taken = error.code() == asio::error::address_in_use;
-    throw UsageError(fmt::format("cannot listen on {}: {}", format_address(address),
-                                 taken ? "the port is in use; stop what uses it, or choose another"
-                                       : error.code().message()));
+    throw PortUnavailable(
+        fmt::format("cannot listen on {}: {}", format_address(address),
+                    taken ? "the port is in use; stop what uses it, or choose another"
+                          : error.code().message()));
   }
   accept();
 }

@@ -1,5 +1,8 @@
 #include "protocol/lifecycle/disk_recorder.hpp"
 
+#include "model/codec.hpp"
+#include "protocol/lifecycle/first_mark.hpp"
+
 namespace polder {
 
 void DiskRecorder::report(Condition& condition) const {
@@ -42,6 +45,8 @@ DiskRecord DiskRecorder::draft() const {
                    .retired_at = plan.retired_at};
   if (decisions.needs_causes)
     take_newer(draft.entries, {{kShownCausesEntry, decisions.shown_causes}});
+  if (decisions.has_kept_lines)
+    draft.entries[kKeptLinesEntry] = {plan.run, encode(decisions.first_kept_byte).header};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     if (draft.seat_memory_bytes == 0 && record_->seat_count == draft.seat_count)

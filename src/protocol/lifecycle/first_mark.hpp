@@ -13,6 +13,9 @@ inline constexpr const char* kSeesSeatsEntry = "output.sees_seats";
 // are one *timeline*: each goes the way that the last one went, as far as that has shown anything.
 inline constexpr const char* kTimelineEntry = "output.timeline";
 
+// The last run that has kept lines for want of a launcher, and the first such byte.
+inline constexpr const char* kKeptLinesEntry = "output.kept";
+
 // For a plan that has its job, origins and entries. `last` is the record of the run that it goes on
 // from. `is_changed` says that the program or its inputs may not be those of that run.
 void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat_count,

@@ -50,8 +50,11 @@ void HangWatch::think(const Orders& orders) {
       stretch.is_the_start = false;  // or the next superstep of this length would be ended too
       continue;
     }
-    const bool is_awaited =
-        orders.has_an_idle_seat || is_anybody_beyond(position) || owes_cells(*busy, workers);
+    bool has_an_ended_mate = false;
+    for (const Rank rank : context_.seating.ranks(seat))
+      has_an_ended_mate |= workers.has_ended(rank);
+    const bool is_awaited = has_an_ended_mate || orders.has_an_idle_seat ||
+                            is_anybody_beyond(position) || owes_cells(*busy, workers);
     const Duration awaited =
         stretch.awaited.held(context_.now, is_awaited && !orders.has_a_second_try);
     const Duration peers_took = context_.now - stretch.began - awaited;
@@ -67,7 +70,8 @@ std::optional<Rank> HangWatch::find_busy_worker(Seat seat, const SeatWorkers& wo
   const bool has_arrived = is_in_a_round(workers, context_.settings.shape);
   const std::uint64_t slowest = workers.spread().slowest.ordinal();
   for (const Rank rank : context_.seating.ranks(seat)) {
-    if (sources_.reads.holds_up(rank) || sources_.causes.holds_up(rank)) continue;
+    if (workers.has_ended(rank) || sources_.reads.holds_up(rank) || sources_.causes.holds_up(rank))
+      continue;
     const Position& position = workers.position_of(rank);
     if ((!has_arrived && position.ordinal() == slowest) ||
         sources_.read_server.awaits(rank, position.levels.back().sent) || owes_cells(rank, workers))

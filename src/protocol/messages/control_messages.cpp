@@ -28,6 +28,8 @@ void JobDecisions::merge(const JobDecisions& other) {
   needs_causes = needs_causes || other.needs_causes;
   shown_causes = std::max(shown_causes, other.shown_causes);
   last_line = std::max(last_line, other.last_line);
+  if (other.has_kept_lines && (!has_kept_lines || other.first_kept_byte < first_kept_byte))
+    first_kept_byte = other.first_kept_byte;
   has_kept_lines = has_kept_lines || other.has_kept_lines;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);

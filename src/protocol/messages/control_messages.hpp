@@ -27,6 +27,7 @@ struct JobDecisions {
   std::uint64_t printed_bytes = 0;  // of those rounds, in this run
   Round last_line{};                // the last of them that had lines
   bool has_kept_lines = false;      // some were only kept, as in input::Printed
+  std::uint64_t first_kept_byte = 0;
   bool stopping = false;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
@@ -74,7 +75,8 @@ struct JobDecisions {
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
-                printed_bytes, has_kept_lines, followed, heirs, shown_causes, recalls, has_stencil)
+                printed_bytes, has_kept_lines, first_kept_byte, followed, heirs, shown_causes,
+                recalls, has_stencil)
 };
 
 // The slowest and the fastest of some workers.

@@ -43,6 +43,7 @@ class SeatWorkers {
   Exchange& exchange(Level level) { return log_.exchange(level); }
   const Exchange& exchange(Level level) const { return log_.exchange(level); }
 
+  bool has_ended(Rank rank) const { return workers_.at(ranks_.offset(rank)).ended; }
   const Position& position_of(Rank rank) const { return workers_.at(ranks_.offset(rank)).position; }
   Spread spread() const;
   Condition condition() const;

@@ -25,10 +25,11 @@ struct Delivery {
 struct Lines {
   Stream stream{};
   std::string text;
-  LinePlace place;            // only of the program's lines
-  bool is_kept = false;       // or else they are of the agent that runs now
-  std::uint64_t skipped = 0;  // bytes before the text that the file no longer has
-  POLDER_FIELDS(stream, text, place, is_kept, skipped)
+  LinePlace place;                          // only of the program's lines
+  bool is_kept = false;                     // or else they are of the agent that runs now
+  std::uint64_t skipped = 0;                // bytes before the text that the file no longer has
+  std::optional<std::uint64_t> first_kept;  // byte of that run, which no launcher may have heard of
+  POLDER_FIELDS(stream, text, place, is_kept, skipped, first_kept)
 };
 
 }  // namespace polder::remote

@@ -6,6 +6,7 @@
 #include "agent/output/history_file.hpp"
 #include "cli/remote/lines/streams.hpp"
 #include "cli/remote/transport/messages.hpp"
+#include "protocol/lifecycle/first_mark.hpp"
 
 namespace polder::remote {
 namespace {
@@ -91,8 +92,11 @@ bool RelayLines::pass_on() {
 void RelayLines::pass_on_end() {
   const std::optional<DiskRecord> record = read_record(disk_).record;
   if (!record || record->printed_bytes == 0) return;
-  wire_.send(
-      News(Lines{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true}));
+  Lines end{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true};
+  const auto kept = record->entries.find(kKeptLinesEntry);
+  if (kept != record->entries.end() && kept->second.version == record->run)
+    end.first_kept = decode<std::uint64_t>(kept->second.value);
+  wire_.send(News(end));
 }
 
 void RelayLines::pass_on_the_rest(const std::function<void()>& wait) {

@@ -106,6 +106,7 @@ void Relay::start_agent() {
   disk_ = claim_disk_for(order_);
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
+  gather_kept_lines(order_, disk_);
   const std::vector<Descriptor> streams = lines_.begin(disk_);
   mention_other_saves(order_, disk_, streams[index(Stream::kMessages)].get());
   results_.instruct(disk_);
@@ -180,6 +181,10 @@ void Relay::pass_on_report(Time now) {
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
   const std::optional<AgentReport> whole = parse_report(report);
+  // Spares may make up for this host.
+  if (whole && whole->ending && whole->ending->outcome == Outcome::kRefused &&
+      whole->ending->was_alone)
+    throw UsageError(whole->ending->reason);
   const auto picked = whole ? pacer_.pick(*whole, now) : std::nullopt;
   if (!picked) return;
   report_ = std::move(report);

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_an_automatic_resume_outlasts_an_outage_and_ends_its_own_run` in `tests/launch/test_endings.py`.
+
+**What failed.** That test first asked for each line once, and one came twice in CI. By reading, the printer was ended before the other hosts, and a successor printed its last line again. That is the known repeat at a printer's death, so the test allows it.

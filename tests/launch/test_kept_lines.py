@@ -57,5 +57,5 @@ def test_lines_in_a_shared_folder_that_no_agent_takes_are_printed(lab, launch, t
     others = keep_lines_and_stop(lab, first)
     keeper = max(scratch.glob("disk*/output"), key=lambda path: path.stat().st_size).parent
     (keeper / "record").unlink()  # so it is worth the least
-    lines = ticker.finish(launch(f"--scratch {scratch}", others))
+    lines = ticker.finish(launch(f"--scratch {scratch} --machines 3", others))
     assert {*first.stdout.split(), *lines} == set(ticker.LINES)

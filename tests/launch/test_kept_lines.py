@@ -56,8 +56,8 @@ def test_lines_in_a_shared_folder_that_no_agent_takes_are_printed(lab, launch, t
     first = launch(f"--scratch {scratch}")
     others = keep_lines_and_stop(lab, first)
     keeper = max(scratch.glob("disk*/output"), key=lambda path: path.stat().st_size).parent
-    shutil.copytree(keeper, scratch / "disk9", symlinks=True)
+    no_use = shutil.ignore_patterns("record", "saves")
+    shutil.copytree(keeper, scratch / "disk9", symlinks=True, ignore=no_use)
     (keeper / "output").unlink()
-    (scratch / "disk9/record").unlink()  # so no agent has a use for it
     lines = ticker.finish(launch(f"--scratch {scratch}", others))
     assert {*first.stdout.split(), *lines} == set(ticker.LINES)

@@ -19,9 +19,9 @@ def launch(lab, ssh, start_job):
     program = build(lab.shared, "polder-mpicxx", "collected.cpp")
     (lab.work / "hosts").write_text("\n".join(lab.names))
 
-    def start(case, gap=1000000):
+    def start(case, gap=1000000, more=()):
         options = f"--shape 3 --spares 1 --hosts hosts --collect results --save-every job={gap}"
-        words = [*options.split(), "--env", "GATES", "--ssh", ssh.command]
+        words = [*options.split(), *more, "--env", "GATES", "--ssh", ssh.command]
         how = {"env": {"GATES": str(lab.shared)}, "prefix": lab.on(HEAD)}
         return start_job(words, program, case, directory=lab.work / "job", **how)
 
@@ -83,3 +83,11 @@ def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):
     lose_rank_2(lab, job)
     (lab.shared / "gate-fault").touch()
     assert job.finish().status == 1 and "goes on with results/draft/frame" in job.stderr
+
+
+# Not strict, as a slow start makes the watch for hangs more patient.
+@pytest.mark.xfail(
+    strict=False, reason="mpi-command-of-over-two-minutes-still-fails-in-unshared-folders"
+)
+def test_a_long_command_needs_no_shared_folder(lab, launch):
+    assert results_of(lab, launch("run_a_long_command", more=["--hung-after", "2"])) == {}

@@ -26,6 +26,12 @@ void pack_in_the_background() {
   if (rank == 1) must(std::system("(printf begun; sleep 3; printf ended) > results/packed &") == 0);
 }
 
+void run_a_long_command() {
+  gate("fault");
+  if (rank == 1) must(std::system("sleep 25") == 0);
+  meet();
+}
+
 void pack_after_the_stop() {
   mkdir("results", 0700);
   const char* const line =
@@ -59,5 +65,5 @@ int main(int count, char** words) {
   return run_case(count, words,
                   {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
                    CASE(pack_in_the_background), CASE(pack_after_the_stop),
-                   CASE(rename_large_frames), CASE(frames)});
+                   CASE(rename_large_frames), CASE(run_a_long_command), CASE(frames)});
 }

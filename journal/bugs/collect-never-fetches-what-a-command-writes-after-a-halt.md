@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_what_a_command_writes_after_a_stop_arrives` in `tests/launch/test_mpi_collected.py`.
+
+**What failed.** The first fix missed a command that the rank was still waiting for.

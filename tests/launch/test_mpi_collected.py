@@ -1,5 +1,7 @@
 """`--collect` of an MPI program's files, which a replay does not write again."""
 
+import signal
+
 import pytest
 
 from lab import HEAD, Ssh
@@ -66,14 +68,17 @@ def test_the_last_files_before_a_power_cut_arrive(lab, ssh, launch):
     assert results_of(lab, launch("frames")) == {str(number): "x" for number in range(180)}
 
 
-def test_what_a_command_writes_after_a_stop_arrives(lab, launch):
-    job = launch("pack_after_the_stop")
-    wait_until(lambda: "at fault" in job.stdout, "the gate")
-    job.launcher.terminate()
+@pytest.mark.parametrize("ending", ["stop", "halt"])
+def test_what_a_command_writes_after_a_stop_arrives(lab, launch, ending):
+    job = launch(f"pack_after_the_{ending}")
+    wait_until((lab.shared / "begun").exists, "the command")
+    if ending == "stop":
+        wait_until(lambda: "at fault" in job.stdout, "the gate")
+    job.launcher.send_signal(signal.SIGTERM if ending == "stop" else signal.SIGUSR2)
     assert job.finish().status == 75
     (lab.shared / "pack").touch()
     wait_until(lambda: any((lab.disk(h) / "results/packed").exists() for h in lab.names), "it")
-    assert results_of(lab, launch("pack_after_the_stop")) == {"packed": "whole"}
+    assert results_of(lab, launch(f"pack_after_the_{ending}")) == {"packed": "whole"}
 
 
 def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):

@@ -248,6 +248,7 @@ Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
     const auto start = appends ? starts.try_emplace(change.path, change.number).first->second : 0;
     outcome.result =
         batch.was_begun(change) ? make_in_doubt(change, start, batch) : make_one(change);
+    if (batch.was_begun(change)) tell_again(change);
     outcome.after.changed_ns = time_of_day_ns();
     if (change.is_of_content()) {
       outcome.after = status_unseen(path_of(open_file_));

@@ -32,13 +32,18 @@ void run_a_long_command() {
   meet();
 }
 
-void pack_after_the_stop() {
+void pack_when_told(const std::string& ending) {
   mkdir("results", 0700);
-  const char* const line =
-      "(until [ -e $GATES/pack ]; do sleep 0.1; done; printf whole > results/packed) &";
-  if (rank == 1) must(std::system(line) == 0);
+  const std::string line =
+      "(touch $GATES/begun; until [ -e $GATES/pack ]; do sleep 0.1; done; printf whole > "
+      "results/packed)" +
+      ending;
+  if (rank == 1) must(std::system(line.c_str()) == 0);
   gate("fault");
 }
+
+void pack_after_the_stop() { pack_when_told("&"); }
+void pack_after_the_halt() { pack_when_told(""); }
 
 void rename_large_frames() {
   if (rank == 2) mkdir("results", 0700), mkdir("results/draft", 0700);
@@ -62,8 +67,9 @@ void frames() {
 }  // namespace
 
 int main(int count, char** words) {
-  return run_case(count, words,
-                  {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
-                   CASE(pack_in_the_background), CASE(pack_after_the_stop),
-                   CASE(rename_large_frames), CASE(run_a_long_command), CASE(frames)});
+  return run_case(
+      count, words,
+      {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
+       CASE(pack_in_the_background), CASE(pack_after_the_stop), CASE(rename_large_frames),
+       CASE(run_a_long_command), CASE(pack_after_the_halt), CASE(frames)});
 }

@@ -42,6 +42,12 @@ TEST(Rehearsal, ALakesWorkIsEvenAndThatOfASpreadingFloodComesLate) {
   EXPECT_NEAR(share_by_half_time(problem), 0.5, 0.01);
 }
 
+TEST(Rehearsal, TakesNoFaceOfTheFineGridFromABreach) {
+  Problem problem = plain(300, 300);
+  problem.breaches = {{.cells = {28, 20, 33, 45}, .level = 2.5F, .flanks = {{{30, 20}, 5}}}};
+  EXPECT_TRUE(CoarseProblem(problem, 7, {}).problem.breaches[0].flanks.empty());
+}
+
 TEST(Rehearsal, ALeveeHoldsWhateverThePatches) {
   Problem problem = plain(101, 121);
   problem.levels = {{.edge = Edge::kEast, .points = {{Series::constant(1)}}}};

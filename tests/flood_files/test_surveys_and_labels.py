@@ -11,6 +11,8 @@ POINTS = [[200, y] for y in range(0, 501, 10)]
 WAVERING = np.random.default_rng(1).uniform(212.3, 212.7, 251)
 LINES = {
     "short": list(zip(POINTS, POINTS[1:]))[::-1],
+    "short, twice": 2 * list(zip(POINTS, POINTS[1:])),
+    "short, there and back": [*zip(POINTS, POINTS[1:]), *zip(POINTS[1:], POINTS)],
     "wavering": [np.c_[WAVERING, np.arange(0, 501, 2)].tolist()],
     "overlapping": [[[200, 0], [200, 214]], [[200, 211], [200, 500]]],
 }

@@ -79,6 +79,44 @@ def test_a_breach_in_a_dike_of_the_terrain_passes_the_flow_of_its_drawn_length(l
     check([near("discharge", flow, 1.705 * length, 0.05), conserved(out)])
 
 
+@pytest.mark.parametrize("quarters", range(4))
+@pytest.mark.parametrize("crest, ramp", [(5, False), (5, True), (1.1, False)])
+def test_a_box_that_is_thinner_than_an_uneven_dike_opens_it(lab, quarters, crest, ramp):
+    grid, angle = Grid(24, 24, 25), np.pi / 2 * quarters
+    keys, (along, across) = pools(grid, angle, 0), grid.axes(angle)
+    is_dike = abs(along - 12.5) < 1
+    keys["terrain"][is_dike] = crest
+    keys["terrain"][is_dike & (abs(across) < 100)] += 1.5
+    if ramp:
+        keys["terrain"][np.hypot(along - 37.5, across - 87.5) < 1] = crest + 1
+    keys["initial_depth"][keys["terrain"] > 0] = 0
+    box = np.sort([point(grid, angle, 5, -100), point(grid, angle, 20, 100)], axis=0)
+    gap = {"box": box.ravel().tolist(), "start": 0, "duration": 60, "bottom": 0}
+    out = lab.run(grid, **keys | {"manning": 0.005}, breach=[gap])
+    flow = out.structure("breach 1").values[-1]
+    check([near("discharge", flow, 1.705 * (200 - 25 * ramp), 0.1)])
+
+
+def flow_through_diagonal_dike(lab, thickness, box):
+    grid = Grid(24, 24, 25)
+    keys, along = pools(grid, np.pi / 4, 0), grid.axes(np.pi / 4)[0]
+    is_dike = (-1 < along) & (along < thickness)
+    keys["terrain"][is_dike], keys["initial_depth"][is_dike] = 5, 0
+    gap = {"box": box, "start": 0, "duration": 60, "bottom": 0}
+    return lab.run(grid, **keys | {"manning": 0.005}, breach=[gap]).structure("breach 1").values[-1]
+
+
+def test_a_small_box_opens_a_diagonal_dike(lab):
+    flow = flow_through_diagonal_dike(lab, 20, [282, 282, 318, 318])
+    check([near("discharge", flow, 1.705 * 36 * 2**0.5, 0.3)])
+
+
+@pytest.mark.xfail(strict=True, reason="no side of the box is seen to cut across the dike")
+def test_a_small_box_narrows_a_dike_whose_cells_touch_at_their_corners(lab):
+    flow = flow_through_diagonal_dike(lab, 1, [307, 282, 317, 292])
+    check([near("discharge", flow, 1.705 * 10 * 2**0.5, 0.3)])
+
+
 @pytest.mark.parametrize("degrees", [15, 30, 45])
 def test_no_water_goes_round_a_narrow_gap_in_an_oblique_dike(lab, degrees):
     grid, angle, south = Grid(24, 24, 25), np.radians(degrees), lab.pick(260, 310)

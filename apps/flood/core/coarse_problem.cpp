@@ -113,6 +113,7 @@ class Coarsener {
     for (Breach& breach : problem_.breaches) {
       breach.cells = patches_of(breach.cells, side_);
       breach.box.reset();
+      breach.flanks.clear();
     }
   }
 

@@ -1,7 +1,9 @@
 #include "input/crest_chains.hpp"
 
+#include <array>
 #include <cmath>
 #include <map>
+#include <set>
 #include <utility>
 
 namespace flood {
@@ -43,6 +45,18 @@ std::vector<Crest> backwards(std::vector<Crest> crests) {
 }
 
 }  // namespace
+
+std::vector<CrestLine> without_copies(std::vector<CrestLine> lines) {
+  std::set<std::array<std::vector<double>, 3>> seen;
+  std::vector<CrestLine> kept;
+  for (CrestLine& line : lines) {
+    const std::array drawn{line.points.x, line.points.y, line.crests};
+    auto reversed = drawn;
+    for (std::vector<double>& values : reversed) std::ranges::reverse(values);
+    if (seen.insert(std::min(drawn, reversed)).second) kept.push_back(std::move(line));
+  }
+  return kept;
+}
 
 std::vector<std::vector<Crest>> chains_of(std::span<const CrestLine> lines,
                                           std::span<const std::vector<Crest>> crests) {

@@ -4,6 +4,9 @@
 
 namespace flood {
 
+// Of lines with the same points and crests, in either direction, only the first is left.
+std::vector<CrestLine> without_copies(std::vector<CrestLine> lines);
+
 // Joins the crests of each line to those of the next, wherever just two lines end in one point
 // at about one height.
 // Each keeps its face, and the sign of its flow.

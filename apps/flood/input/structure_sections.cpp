@@ -250,7 +250,8 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
   const Placement& map = terrain.placement();
   const std::string place = section.place(section.has("file") ? "file" : "points");
   std::vector<std::vector<Crest>> crests;
-  const std::vector<CrestLine> lines = crest_lines(section, terrain, fingerprint, requirements);
+  const std::vector<CrestLine> lines =
+      without_copies(crest_lines(section, terrain, fingerprint, requirements));
   for (const CrestLine& line : lines) {
     for (std::size_t point = 0; point < line.crests.size(); ++point) {
       const double x = line.points.x[point];

@@ -39,6 +39,22 @@ double drawn_length(const Breach& breach, Edge side) {
   return side == Edge::kNorth || side == Edge::kWest ? first + 1 - from : to - (end - 1);
 }
 
+// A side that runs along an uneven crest meets humps too. But their foot is high up on the dike, or
+// the ground falls away beside them.
+bool cuts_across(const Breach& breach, Edge side, const Heights& bed, float foot, float top) {
+  const Window cells = cells_on(side, breach.cells);
+  const Window beside = cells.shifted(rows_toward(side), columns_toward(side)) |
+                        cells.shifted(-rows_toward(side), -columns_toward(side));
+  float lowest = kWall;
+  bool is_joined = false;
+  for_each_cell(beside, [&](Index row, Index column) {
+    lowest = std::min(lowest, bed.at(row, column));
+    is_joined |= !breach.cells.contains(row, column) &&
+                 bed.at(row, column) > std::max(foot + kLowestDike, breach.bottom);
+  });
+  return is_joined && foot < (top + std::max(lowest, breach.bottom)) / 2;
+}
+
 // If those cells cross a dike, one of their faces is enough to narrow the gap. To widen it takes
 // all that are on the dike.
 void add_flank(const Breach& breach, Edge side, const Problem& problem,
@@ -65,11 +81,13 @@ void add_flank(const Breach& breach, Edge side, const Problem& problem,
   };
   std::erase_if(faces, [&](const Crest& one) { return !is_dike(one.height); });
   if (faces.empty()) return;
+  const Crest highest = std::ranges::max(faces, {}, &Crest::height);
+  if (!cuts_across(breach, side, bed, foot, highest.height)) return;
   bool goes_on = false;
   for_each_cell(cells.shifted(rows_toward(side), columns_toward(side)),
                 [&](Index row, Index column) { goes_on |= is_dike(bed.at(row, column)); });
   if (length < 1) {
-    flanks.push_back(std::ranges::max(faces, {}, &Crest::height));
+    flanks.push_back(highest);
     // The rest of each cell still stands, or at an angle the water would go round that face.
     for_each_cell(cells, [&](Index row, Index column) {
       for (const Index way : {-1, 1}) {
@@ -84,6 +102,18 @@ void add_flank(const Breach& breach, Edge side, const Problem& problem,
   } else if (goes_on) {
     flanks.insert(flanks.end(), faces.begin(), faces.end());
   }
+}
+
+// Each side leaves the way along it open, so two must not wall in the cell at their corner.
+std::vector<Crest> with_open_corners(const std::vector<Crest>& flanks, const Window& cells) {
+  std::vector<Crest> open = flanks;
+  std::erase_if(open, [&](const Crest& one) {
+    return one.length == 0 && std::ranges::any_of(flanks, [&](const Crest& other) {
+             return other.length == 0 && other.face.is_south != one.face.is_south &&
+                    (other.face.both_cells() & cells) == (one.face.both_cells() & cells);
+           });
+  });
+  return open;
 }
 
 Window cell_under(const GridPoint& point) {
@@ -104,7 +134,7 @@ std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& proble
   add_flank(breach, Edge::kWest, problem, flanks);
   if (breach.cells.rows() > 1) add_flank(breach, Edge::kSouth, problem, flanks);
   if (breach.cells.columns() > 1) add_flank(breach, Edge::kEast, problem, flanks);
-  return flanks;
+  return with_open_corners(flanks, breach.cells);
 }
 
 // A way may end on a dike's top, so the search for its far side goes further.

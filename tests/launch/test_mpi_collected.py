@@ -96,3 +96,19 @@ def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):
 )
 def test_a_long_command_needs_no_shared_folder(lab, launch):
     assert results_of(lab, launch("run_a_long_command", more=["--hung-after", "2"])) == {}
+
+
+def test_one_that_is_not_collected_is_renamed_without_them(lab, launch):
+    job = launch("rotate_large_restarts", 50)
+    wait_until(lambda: "at fault" in job.stdout, "the gate")
+    wait_for_work(job)
+    lose_rank_2(lab, job)
+    assert results_of(lab, job) == {"end": "x"}
+
+
+@pytest.mark.xfail(strict=True, reason="collect-waits-for-ever-for-a-background-monitor")
+def test_a_command_that_writes_no_result_is_not_waited_for(lab, launch):
+    job = launch("leave_a_monitor")
+    wait_until(lambda: "left running" in job.stderr or job.launcher.poll() is not None, "the end")
+    results_of(lab, job)
+    assert "left running" not in job.stderr

@@ -136,6 +136,9 @@ def ordeal(start_job, tmp_path, ordeals):
         ("overwrites_as_fortran_does", "other_disk", "headtail"),
         ("renames_its_folder", "disk_with_collected_files", "second"),
         ("passes_on_a_variable", "stop", "11"),
+        ("relinks_its_latest_frame", "other_disk", "second"),
+        ("clears_up_by_whole_paths", "other_disk", "1 new"),
+        ("makes_sure_in_threads", "replay", "done"),
         ("deletes_as_fortran_does", "replay", "absent"),
         ("updates_tiny_files", "replay", "ab"),
         ("replaces_restart", "replay", "new"),
@@ -270,6 +273,43 @@ def test_a_name_that_was_absent_when_the_rank_removed_it(ordeal):
     ordeal.other_disk()
     os.utime(ordeal.home / "input", (0, 0))
     assert ordeal.answer() == "today"
+
+
+def test_a_delivery_under_such_a_name_stays(ordeal):
+    ordeal.case = "removes_what_is_absent"
+    (ordeal.home / "input").unlink()
+    ordeal.other_disk()
+    assert ordeal.answer() == "....today"
+
+
+def test_others_may_take_a_large_file_that_a_command_made(ordeal):
+    ordeal.case = "unpacks_what_is_absent"
+    job = ordeal.reach("fault")
+    (ordeal.home / "unpacked").unlink()
+    ordeal.stop_at("fault", job)
+    assert ordeal.answer() == str(1 << 20)
+
+
+@pytest.mark.xfail(strict=True, reason="mpi-moved-rank-does-not-unpack-its-input-again")
+def test_a_moved_rank_can_unpack_its_input_again(ordeal):
+    ordeal.case = "unpacks_what_is_absent"
+    ordeal.other_disk()
+    assert ordeal.answer() == str(1 << 20)
+
+
+@pytest.mark.xfail(strict=True, reason="mpi-moved-rank-loses-the-files-of-a-folder-that-mv-renamed")
+def test_a_folder_that_a_command_has_renamed_keeps_its_files(ordeal):
+    ordeal.case = "builds_on_a_moved_folder"
+    ordeal.other_disk()
+    assert ordeal.answer() == "headtail"
+
+
+def test_a_command_outlives_the_first_runs_temporary_folder(ordeal):
+    ordeal.case = "uses_a_temporary_file"
+    ordeal.script = 'mkdir tmp$LATE; export TMPDIR=$PWD/tmp$LATE; exec "$@"'
+    ordeal.stop()
+    shutil.rmtree(ordeal.home / "tmp1")
+    assert ordeal.answer() == "0"
 
 
 def test_a_newer_file_of_a_removed_name_may_be_a_delivery(ordeal):

@@ -78,7 +78,10 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, Seat seat,
   const Worker& worker = workers_[rank] = {std::move(file), page.start};
   return {{write_notice::kPipeVariable, path_of(pipe_.writing)},
           {write_notice::kPageVariable, path_of(worker.page)},
-          {write_notice::kCollectsVariable, instructions_.mode == Mode::kDeferred ? "" : "1"}};
+          {write_notice::kCollectsVariable,
+           instructions_.mode == Mode::kDeferred
+               ? ""
+               : std::filesystem::absolute(instructions_.site.folder).string()}};
 }
 
 void WriteListener::follow(const ChainLink& link) {

@@ -151,11 +151,12 @@ bool ChangeMaker::bring_for(const Change& change) {
     lost_.erase(change.path);
     written_.note_here(change.path);
   }
-  if (change.kind == kRemove) return written_.bring(change.path);
+  if (change.kind == kRemove) return written_.bring(change.path, false);
   if (change.kind == kRename) written_.bring_to_rename(change.path, change.text);
   if (!change.builds_on_content()) return true;
   if (!lost_.contains(change.path) &&
-      (change.has_descriptor() ? nodes_.bring(*change.file) : written_.bring(change.path)))
+      (change.has_descriptor() ? nodes_.bring(*change.file)
+                               : written_.bring(change.path, change.is_of_content())))
     return true;
   lost_.insert(change.path);
   return false;

@@ -49,8 +49,8 @@ FileStatus FileSystem::status(const std::string& path, bool follows_links) {
   }
   FileStatus found = log_.get({kStatus, path, follows_links}, [&] {
     if (log_.has_started()) nodes_.bring_all();
-    FileStatus now =
-        written_.bring(path) ? status_of(path, follows_links) : written_.last_status(path);
+    FileStatus now = written_.bring(path, follows_links) ? status_of(path, follows_links)
+                                                         : written_.last_status(path);
     now.inode = nodes_.number_at(path, follows_links);
     const auto open = nodes_.all().find(now.inode);
     if (log_.has_started() && open != nodes_.all().end() && is_replaced(open->second)) {
@@ -319,18 +319,21 @@ void FileSystem::take_in_nameless() {
   }
 }
 
-void FileSystem::adopt_made_names(Absence absence) {
+void FileSystem::adopt_made_names(const std::string& subject, Absence absence) {
   const std::set<std::string> names = std::exchange(made_names_, {});
   if (!books_.are_kept()) return;
-  const auto look = [&] { return books_.open_home(), find_at(names, absence, books_); };
-  for (const Finding& finding : log_.get(ObservedLog::Topic::kFindings, look))
+  const auto look = [&] {
+    if (!names.empty()) books_.open_home();
+    return find_at(names, absence, books_);
+  };
+  for (const Finding& finding : log_.get({ObservedLog::Topic::kFindings, subject}, look))
     written_.adopt(finding);
 }
 
 void FileSystem::adopt_folder(const std::string& path) {
-  if (written_.has_folder(path) || !S_ISDIR(type_of_entry(path))) return;
-  made_names_ = {real_path(path)};
-  adopt_made_names();
+  if (!S_ISDIR(type_of_entry(path))) return;
+  if (!written_.has_folder(path)) made_names_ = {real_path(path)};
+  adopt_made_names(path);
 }
 
 void FileSystem::look_after_command() {
@@ -385,9 +388,9 @@ long FileSystem::await(const Change& change) {
   if (const long failure = foresee_failure(change); failure < 0) {
     nodes_.note_staying();
     if (change.kind == kMakeFolder) adopt_folder(change.path);
-    if (change.kind == kRemove && failure == -ENOENT && !written_.has_removed(change.path)) {
-      made_names_ = {real_path(change.path, false)};
-      adopt_made_names(Absence::kCounts);
+    if (change.kind == kRemove && failure == -ENOENT) {
+      if (!written_.has_removed(change.path)) made_names_ = {real_path(change.path, false)};
+      adopt_made_names(change.path, Absence::kCounts);
     }
     return failure;
   }

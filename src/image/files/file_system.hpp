@@ -81,7 +81,8 @@ class FileSystem {
   void copy_into_image(FileNode& file, const FileStatus& status);
   void prepare_loss_of_name(const std::string& path, const std::string& successor);
   void take_in_nameless();
-  void adopt_made_names(Absence absence = Absence::kIsLeftOut);
+  // Threads may ask in any order, so each names its subject.
+  void adopt_made_names(const std::string& subject = {}, Absence absence = Absence::kIsLeftOut);
   void adopt_folder(const std::string& path);  // unless the rank has made it
   long foresee_failure(const Change& change);
 

@@ -175,6 +175,11 @@ bool are_results_collected() {
   return collects != nullptr && *collects != '\0';
 }
 
+bool is_collected(const std::string& path) {
+  const char* const folder = std::getenv(write_notice::kCollectsVariable);
+  return folder != nullptr && *folder != '\0' && is_within(path, real_path(folder));
+}
+
 Descriptor open_to_write(const std::string& path) {
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file && errno == EACCES) return open_despite_mode(path, O_WRONLY);

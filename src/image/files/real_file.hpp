@@ -67,6 +67,7 @@ bool is_open_elsewhere(const Descriptor& file);
 inline long or_error(long result) { return result < 0 ? -errno : result; }
 
 bool are_results_collected();
+bool is_collected(const std::string& path);  // a real one
 
 Descriptor open_to_read(const std::string& path);
 void tell_of_reading(const std::string& path, const input_socket::Part& what);  // the agent

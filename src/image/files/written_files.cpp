@@ -60,6 +60,9 @@ void WrittenFiles::note(const Change& change, const Outcome& outcome) {
       (!change.is_of_content() || change.kind == kCreate))
     removed_.erase(from_start(real_path(name, false)));
   const bool moves = change.kind == kRename && change.path != change.text;
+  if (change.kind == kRemove || moves || change.empties())
+    end_adoption(change.path, change.empties());
+  if (moves) end_adoption(change.text, false);
   if (change.kind == kRemove) forget(change.path);
   if (moves) rename(change.path, change.text, outcome);
   if (change.kind == kRemove || moves) removed_[change.path] = outcome;
@@ -83,6 +86,19 @@ void WrittenFiles::adopt(const Finding& finding) {
   has_moved_ |= !file.was_written_here;
   if (bytes) file.copy.emplace().write(memory_, 0, *bytes);
   note_closed(path);
+}
+
+// A finding goes by its plain path, and the program may use another.
+void WrittenFiles::end_adoption(const std::string& path, bool follows_link) {
+  const std::string plain = from_start(real_path(path, follows_link));
+  if (plain == path) return;
+  const auto goes = [&](const auto& entry) { return is_within(entry.first, plain); };
+  std::erase_if(folders_, goes);
+  std::erase_if(links_, goes);
+  for (auto next = files_.lower_bound(plain);
+       next != files_.end() && next->first.starts_with(plain); ++next) {
+    if (goes(*next) && next->second.as_found) next->second.surveyed = FileStatus{.error = ENOENT};
+  }
 }
 
 void WrittenFiles::note_content(File& file, const Change& change, const Outcome& outcome) {
@@ -190,15 +206,21 @@ bool WrittenFiles::was_written_on_this_disk(const std::string& path, std::uint64
          books_.has_had(place.path, last.stamp);
 }
 
+std::string WrittenFiles::known_name(const std::string& path, bool follows_link) const {
+  return has(path) || !has_moved_ ? path : from_start(real_path(path, follows_link));
+}
+
 FileStatus WrittenFiles::last_status(const std::string& path) const {
-  if (!has(path)) refuse_lost(path);
-  return files_.at(path).last.after;
+  const std::string name = known_name(path);
+  if (!has(name)) refuse_lost(path);
+  return files_.at(name).last.after;
 }
 
 void WrittenFiles::survey() {
   std::uint64_t kept_bytes = 0;
   for (auto& [path, file] : files_) {
-    if (!(file.is_here || file.was_written_here) || !(file.copy || file.is_open)) continue;
+    if (!(file.is_here || file.was_written_here) || !(file.copy || file.is_open || file.as_found))
+      continue;
     const FileStatus now = status_unseen(path);
     if (std::exchange(file.surveyed, now) != now && file.copy) {
       const std::string_view copy = file.copy->bytes();
@@ -304,7 +326,8 @@ void WrittenFiles::repeat_removals() {
     } else if (now && !is_made_by_another_rank(place)) {
       if (status_of(place.path, false).changed_ns > removal.after.changed_ns) {
         const std::string asked = fmt::format("{}-{}", mark_of_refusal(place), stamp.moment.of_job);
-        if (!stat_unseen(asked)) newer.push_back(path);
+        // If the rank found nothing to remove, this is no copy of what it removed.
+        if (removal.after.exists() && !stat_unseen(asked)) newer.push_back(path);
         create_unseen(asked);
       } else {
         move_aside(*place.book, place.path);
@@ -417,13 +440,11 @@ void WrittenFiles::put_copy(const std::string& path, const File& file, std::stri
   undo_.note_changes_made();
 }
 
-bool WrittenFiles::bring(const std::string& path) {
+bool WrittenFiles::bring(const std::string& path, bool follows_link) {
   books_.prepare_look_at(path);
+  if (const std::string name = known_name(path, follows_link); name != path)
+    return !has(name) || bring(name);
   const auto found = files_.find(path);
-  if (found == files_.end() && has_moved_) {
-    const std::string plain = from_start(real_path(path));
-    return !has(plain) || bring(plain);
-  }
   if (found == files_.end() || found->second.is_here || !books_.are_kept()) return true;
   File& file = found->second;
   if (file.surveyed && !file.surveyed->exists() && !file.is_open) return true;  // others took it
@@ -471,8 +492,9 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
     if (is_within(next->first, from) && !bring(next->first)) absent.push_back(next->first);
   }
   for (const std::string& path : absent) {
-    if (are_results_collected()) refuse_lost(path);  // it would never arrive under its new name
-    const Place place = books_.open(real_path(renamed(path, from, to)));
+    const std::string next = real_path(renamed(path, from, to));
+    if (is_collected(next)) refuse_lost(path);  // it would never arrive under that name
+    const Place place = books_.open(next);
     place.book->set_has(place.path, books_.author().now(), false);
   }
 }
@@ -484,7 +506,7 @@ void WrittenFiles::refuse_lost(const std::string& path) const {
                   "and the save holds no copy. Copy the file here with its time stamp (cp -p), or "
                   "create an empty one to go on without them, and resume. Keep large files, and "
                   "those that several ranks write, in a folder that all hosts share",
-                  path, has(path) ? last_status(path).size : 0));
+                  path, has(known_name(path)) ? last_status(path).size : 0));
 }
 
 }  // namespace polder::image

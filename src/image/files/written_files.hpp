@@ -42,7 +42,7 @@ class WrittenFiles {
   void restore();
   // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
   // written. False if there is no copy either.
-  bool bring(const std::string& path);
+  bool bring(const std::string& path, bool follows_link = true);
   // The same for a file or all in a folder. Those that stay away are noted under their new names.
   void bring_to_rename(const std::string& from, const std::string& to);
   // For a command, which may use any of them: those files that are away, and have a copy.
@@ -83,6 +83,8 @@ class WrittenFiles {
   };
 
   void note_content(File& file, const Change& change, const Outcome& outcome);
+  std::string known_name(const std::string& path, bool follows_link = true) const;
+  void end_adoption(const std::string& path, bool follows_link);
   void drop_copy(File& file);
   void bring_folder(const std::string& folder, Stamp stamp);
   void bring_link(const Finding& link);

@@ -70,7 +70,11 @@ void Host::run() try {
 }
 
 void Host::share_variables_with_commands() {
-  for (const auto& [name, value] : variables_) ::setenv(name.c_str(), value.c_str(), 1);
+  // What these name ends with a login or an allocation.
+  const std::set<std::string> passing{"TMPDIR", "XDG_RUNTIME_DIR", "SSH_AUTH_SOCK", "KRB5CCNAME"};
+  for (const auto& [name, value] : variables_) {
+    if (!passing.contains(name) || stat_unseen(value)) ::setenv(name.c_str(), value.c_str(), 1);
+  }
   if (!variables_.empty()) return;
   for (char** next = environ; *next != nullptr; ++next) {
     const std::string variable = *next;

@@ -52,6 +52,17 @@ void rename_large_frames() {
   if (rank == 2) must(rename("results/draft", "results/final") == 0);
 }
 
+void rotate_large_restarts() {
+  if (rank == 2) mkdir("restart", 0700), put("restart/state", std::string(2 << 20, 'x'));
+  gate("fault");
+  mkdir("results", 0700);
+  if (rank == 2) must(rename("restart", "older") == 0), put("results/end", "x");
+}
+
+void leave_a_monitor() {
+  if (rank == 1) must(std::system("until [ -e $GATES/gate-fault ]; do sleep 0.1; done &") == 0);
+}
+
 // They write as fast as they can, so some files are always newer than their agent's last notice.
 void frames() {
   mkdir("results", 0700);
@@ -67,9 +78,9 @@ void frames() {
 }  // namespace
 
 int main(int count, char** words) {
-  return run_case(
-      count, words,
-      {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
-       CASE(pack_in_the_background), CASE(pack_after_the_stop), CASE(rename_large_frames),
-       CASE(run_a_long_command), CASE(pack_after_the_halt), CASE(frames)});
+  return run_case(count, words,
+                  {CASE(take_turns), CASE(take_turns_and_run_a_command), CASE(take_turns_and_look),
+                   CASE(pack_in_the_background), CASE(pack_after_the_stop),
+                   CASE(rename_large_frames), CASE(run_a_long_command), CASE(pack_after_the_halt),
+                   CASE(rotate_large_restarts), CASE(leave_a_monitor), CASE(frames)});
 }

@@ -141,6 +141,60 @@ void removes_what_is_absent() {
   if (rank == 0) put("input", "today", O_APPEND), say(get("input"));
 }
 
+void relinks_its_latest_frame() {
+  if (rank == 0) put("1", std::string(2 << 20, 'a')), must(symlink("1", "latest") == 0);
+  gate("fault");
+  if (rank != 0) return;
+  put("2", "second");
+  must(rename("latest", "former") == 0 && unlink("former") == 0 && symlink("2", "latest") == 0);
+  must(symlink("1", "former") == 0);
+  say(get("latest"));
+}
+
+void unpack(const std::string& name) {
+  must(std::system(("head -c 2000000 /dev/zero > " + name).c_str()) == 0);
+}
+
+void clears_up_by_whole_paths() {
+  const std::filesystem::path work = std::filesystem::absolute("work");
+  if (rank == 0) {
+    must(std::system("mkdir -p work/empty && ln -s nowhere work/lock") == 0);
+    unpack("work/used"), unpack("work/kept");
+    for (const char* name : {"empty", "lock", "used"}) must(std::filesystem::remove(work / name));
+  }
+  gate("fault");
+  if (rank != 0) return;
+  put(work / "kept", "new");
+  say(std::distance(std::filesystem::directory_iterator(work), {})), say(get("work/kept"));
+}
+
+void unpacks_what_is_absent() {
+  if (rank == 0) unpack("unpacked");
+  gate("fault");
+  if (rank == 0 && access("unpacked", F_OK) != 0) unpack("unpacked");
+  if (rank == 0) say(get("unpacked").size());
+}
+
+// The variable turns the order round, as timing could.
+void makes_sure_in_threads() {
+  for (const char name : std::string(std::getenv("LATE")[0] == '1' ? "ab" : "ba"))
+    std::thread([&] { must(unlink(std::string{name}.c_str()) != 0); }).join();
+  gate("fault");
+  if (rank == 0) say("done");
+}
+
+void builds_on_a_moved_folder() {
+  if (rank == 0) mkdir("draft", 0700), put("draft/table", "head");
+  if (rank == 0) must(std::system("mv draft final") == 0);
+  gate("fault");
+  if (rank == 0) put("final/table", "tail", O_APPEND), say(get("final/table"));
+}
+
+void uses_a_temporary_file() {
+  gate("fault");
+  if (rank == 0) say(std::system("mktemp"));
+}
+
 void hands_over() {
   if (rank == 0) put("state", "first");
   gate("start");
@@ -436,6 +490,12 @@ int main(int count, char** words) {
                    CASE(renames_its_folder),
                    CASE(passes_on_a_variable),
                    CASE(removes_what_is_absent),
+                   CASE(relinks_its_latest_frame),
+                   CASE(clears_up_by_whole_paths),
+                   CASE(unpacks_what_is_absent),
+                   CASE(makes_sure_in_threads),
+                   CASE(uses_a_temporary_file),
+                   CASE(builds_on_a_moved_folder),
                    CASE(hands_over),
                    CASE(reads_in_halves),
                    CASE(deletes_as_fortran_does),

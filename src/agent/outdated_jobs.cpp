@@ -103,8 +103,16 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
   return true;
 }
 
+// A program may write to the settings that it has read, and an edit of them still makes another
+// job. The file of an option is left to the ledger in that case.
+bool is_output_or_feed(const Ledger& ledger, const std::string& name, bool is_in_an_option) {
+  if (!is_written(ledger, name) && !is_written(ledger, kStateOf + name)) return false;
+  return is_in_an_option || !ledger.contains(name) ||
+         (ledger.at(name).kind == Record::Kind::kUnread && is_written(ledger, kMakingOf + name));
+}
+
 // Reads the record's logs for what the plan must know before it looks at any input. A script or
-// settings file that the job itself has written is no fact of it.
+// settings file that the job only writes or observes is no fact of it.
 void heed_logs(Volunteer& self, const DiskRecord& record, const std::filesystem::path& directory,
                bool& is_damaged, const AgentOptions& options, Reporter& reporter) try {
   const LedgerLogs logs = logs_after(0, directory, record);
@@ -118,10 +126,10 @@ void heed_logs(Volunteer& self, const DiskRecord& record, const std::filesystem:
   std::erase_if(self.fingerprint, [&](const auto& fact) {
     const std::optional<std::string> file = file_of_fact(fact.first);
     const auto before = record.fingerprint.find(fact.first);
-    return file && (before == record.fingerprint.end() || *before != fact) &&
-           std::ranges::any_of(logs.by_run, [&](const auto& log) {
-             return is_written(log.second, names.of(*file));
-           });
+    if (!file || (before != record.fingerprint.end() && *before == fact)) return false;
+    Ledger ledger;
+    for (const auto& [run, log] : logs.by_run) overlay(ledger, log);
+    return is_output_or_feed(ledger, names.of(*file), fact.first.ends_with(kInAnOption));
   });
 } catch (const std::runtime_error&) {
   is_damaged = true;

@@ -23,6 +23,10 @@ namespace polder::inputs {
 inline const std::string kStateOf = "the state of ";
 inline const std::string kStateInLoopsOf = "the state, in a superstep, of ";
 
+// Followed by a script or settings file among the arguments. It counts as written if the job began
+// to write that file before it asked for it, and with no way to read what was in it.
+inline const std::string kMakingOf = "the making of ";
+
 // The numbers of those parts.
 enum class Finding : std::uint8_t { kLink, kNoLink, kMissing, kFolder, kSpecial, kEmptyFile };
 inline std::uint64_t number_of(Finding finding, std::uint64_t bytes = 0) {

@@ -46,6 +46,11 @@ std::string database_of(const std::string& file) {
   return file.ends_with("-wal") ? file.substr(0, file.rfind('-')) : file;
 }
 
+bool writes_unread(const std::string& name, const input_socket::Request& request) {
+  return request.writes() &&
+         ((request.flags & (O_ACCMODE | O_TRUNC)) != O_RDWR || !stamp_of(name).has_value());
+}
+
 // All files and folders in it, unless they are too many or too large to copy.
 std::optional<std::vector<fs::directory_entry>> entries_if_small(const fs::path& folder,
                                                                  const Contents& contents) {
@@ -252,6 +257,10 @@ Answer Checker::answer(const Question& question) {
     }
   }
   for (auto& [state, record] : findings) note(state, std::move(record));
+  if (may_be_open && (is_script(name) || is_settings(name)) && arguments_.contains(name) &&
+      !find(name) && !find(kStateOf + name) && writes_unread(name, request)) {
+    note_flag(kMakingOf + name);
+  }
 
   Answer answer = act_on(name, question);
   if (!input_socket::changes(request.act)) return answer;

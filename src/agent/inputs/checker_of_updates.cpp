@@ -58,6 +58,12 @@ std::set<std::string> files_open_in(pid_t process) {
 
 std::string real_path_of(const std::string& name) { return target_of(fs::absolute(name)); }
 
+std::optional<std::uint64_t> first_digest_of(const Ledger& ledger, const std::string& name) {
+  if (ledger.contains(name)) return ledger.at(name).digest;
+  const std::optional<std::string> folder = folder_of(ledger, name);
+  return folder ? ledger.at(*folder).parts.find(digest_of_text(name)) : std::nullopt;
+}
+
 }  // namespace
 
 bool Checker::is_updated(const std::string& name) const { return is_written(kUpdateOf + name); }
@@ -102,6 +108,11 @@ bool Checker::may_be_input(const std::string& name, const Question& question) co
 }
 
 Answer Checker::update(const std::string& name, const Question& question) {
+  if (question.request.place == input_socket::Place::kInObserve && arguments_.contains(name) &&
+      !find(name) && !folder_of(ledger_, name) && is_database(name)) {
+    excuse(name);
+    return {};
+  }
   if (!may_be_input(name, question)) return write(name);
   const bool is_surely_input = declared_.contains(name) || is_database(name);
   const std::optional<std::string> folder = find(name) ? std::nullopt : folder_of(ledger_, name);
@@ -185,10 +196,11 @@ void Checker::end_loans() {
     const std::size_t end_of_name = loan.rfind(run);
     if (end_of_name == std::string::npos) continue;
     const std::string name = loan.substr(0, end_of_name).substr(kLoanOf.size());
-    if (!find(name) || is_written(name)) continue;
+    const std::optional<std::uint64_t> digest = first_digest_of(ledger_, name);
+    if (!digest || is_written(name)) continue;
     const std::optional<FileStamp> stamp = stamp_of(name);
     if (!stamp || !at->second.parts.find(number_on_this_host(*stamp))) continue;
-    if (contents_.digest_of(name) == find(name)->digest) {
+    if (contents_.digest_of(name) == digest) {
       note(loan, {.declared = true});
     } else if (is_lent(name)) {
       write(name);

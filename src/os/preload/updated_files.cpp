@@ -10,11 +10,16 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdio>
 #include <string_view>
 
 #include "os/ipc/input_socket.hpp"
 #include "os/preload/next.hpp"
+
+// What `vdprintf` is in programs that were built with _FORTIFY_SOURCE.
+extern "C" [[gnu::visibility("default")]] int __vdprintf_chk(  // NOLINT
+    int file, int level, const char* format, va_list rest);
 
 namespace polder::preload {
 namespace {
@@ -63,9 +68,10 @@ int lent(int descriptor, int flags = O_RDONLY) {
 }
 
 // These are called where dlsym() must not be: in allocators, signal handlers and the child of a
-// fork. Both are null until this library has been initialised.
+// fork. They are null until this library has been initialised.
 const auto next_write = POLDER_NEXT(write);
 const auto next_mmap = POLDER_NEXT(mmap);
+const auto next_dup2 = POLDER_NEXT(dup2);
 
 }  // namespace
 
@@ -138,6 +144,36 @@ ssize_t splice(int from, off_t* from_offset, int file, off_t* offset, size_t cou
 int aio_write(aiocb* request) noexcept {
   written(request->aio_fildes);
   return POLDER_NEXT(aio_write)(request);
+}
+
+int vdprintf(int file, const char* format, va_list rest) {
+  return POLDER_NEXT(vdprintf)(written(file), format, rest);
+}
+
+int dprintf(int file, const char* format, ...) {
+  va_list rest;
+  va_start(rest, format);
+  const int count = vdprintf(file, format, rest);
+  va_end(rest);
+  return count;
+}
+
+int __vdprintf_chk(int file, int level, const char* format, va_list rest) {  // NOLINT
+  return POLDER_NEXT(__vdprintf_chk)(written(file), level, format, rest);
+}
+
+int __dprintf_chk(int file, int level, const char* format, ...) {  // NOLINT
+  va_list rest;
+  va_start(rest, format);
+  const int count = __vdprintf_chk(file, level, format, rest);
+  va_end(rest);
+  return count;
+}
+
+// The streams `stdout` and `stderr` write to whatever has their numbers.
+int dup2(int file, int number) noexcept {
+  if (number == STDOUT_FILENO || number == STDERR_FILENO) lent(file);
+  return (next_dup2 != nullptr ? next_dup2 : POLDER_NEXT(dup2))(file, number);
 }
 
 FILE* fdopen(int file, const char* mode) noexcept { return POLDER_NEXT(fdopen)(lent(file), mode); }

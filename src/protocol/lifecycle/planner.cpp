@@ -63,7 +63,10 @@ std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunte
 std::optional<Ending> refuse_unequal(const std::vector<Volunteer>& volunteers) {
   const Volunteer& first = volunteers.front();
   for (const Volunteer& other : volunteers) {
-    if (const auto changed = difference(first.fingerprint, other.fingerprint)) {
+    // An option may name an old result or a feed. If the job reads it, the ledger compares it.
+    Fingerprint facts = other.fingerprint;
+    std::erase_if(facts, [](const auto& fact) { return fact.first.ends_with(kInAnOption); });
+    if (const auto changed = difference(first.fingerprint, facts)) {
       return refusal(fmt::format("{} was not given the same job as {}: {}", other.member.name,
                                  first.member.name, *changed));
     }

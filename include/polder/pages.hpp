@@ -18,6 +18,9 @@ void load_saved_pages(Worker& worker);
 // As from_worker::Unprinted.
 void tell_of_unprinted(Worker& worker, std::string_view text, bool is_all);
 
+// Fails the job over something that the user can mend, and then resume it.
+void report_obstacle(Worker& worker, std::string_view message);
+
 // What the next `observe` will hand back. None if it will look afresh.
 std::optional<std::vector<std::byte>> next_observed(Worker& worker);
 // The last value that this worker has yet to be handed back.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `Planner.DemandsAMajorityOnOneRecordBesideTheDisksOfAFinishedJob`.
+
+That left a second way, which the same seed took once the simulator drew lent hosts. The finished job named ours as retired, at an earlier run, and a record with no save was dropped on that word alone.
+Another command's word now holds only for the runs that it saw.

@@ -6,6 +6,6 @@
 
 **Cause.** A job that failed with no job save counted as over, so the same command began another, which knew nothing of the notes.
 
-**Fix.** A failure whose message ends its advice with ", and resume" is recorded as resumable, and a failed write now says that. Clearing `finished` was not enough: the planner also infers it from `has_failed`.
+**Fix.** A failure over an `Obstacle`, such as a failed write, is recorded as resumable. At first the protocol looked for ", and resume" in the message. Clearing `finished` was not enough: the planner also infers it from `has_failed`.
 
 **Test.** `test_a_full_disk_before_the_first_job_save_doubles_nothing` in `tests/mpi/test_mpi_ordeals.py`.

@@ -184,7 +184,8 @@ struct Unprinted {
 // The program is wrong, so running it again would not help. The job fails with this message.
 struct Fail {
   std::string message;
-  POLDER_FIELDS(message)
+  bool awaits_mending = false;  // as in Ending
+  POLDER_FIELDS(message, awaits_mending)
 };
 
 // The worker has passed the job's last round, and will exit.

@@ -70,6 +70,11 @@ struct Context {
   void conclude(Outcome outcome, std::string reason) {
     if (!verdict) verdict = Ending{outcome, std::move(reason)};
   }
+  void conclude_failed(const from_worker::Fail& failure) {
+    if (verdict) return;
+    verdict = {Outcome::kFailed, failure.message};
+    verdict->awaits_mending = failure.awaits_mending;
+  }
   void conclude_finished() {
     if (!verdict)
       verdict = Ending{.outcome = Outcome::kFinished, .printed_bytes = decisions.printed_bytes};

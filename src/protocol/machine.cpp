@@ -343,12 +343,6 @@ void Machine::Parts::begin(Plan plan) {
                                fmt::format("run {} starts from superstep {}", run, index(origin)),
                                std::nullopt,
                                {{"run", run}, {"superstep", index(origin)}}});
-    if (context_.plan->prints_again) {
-      context_.emit(
-          effect::Note{"void", fmt::format("this run may differ from the last. Its lines replace "
-                                           "any that were printed after superstep {}",
-                                           index(origin))});
-    }
   }
   choose_keepers();
   take_seat();

@@ -23,6 +23,16 @@ std::string names_of(const std::vector<Member>& members) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+// Each root does, until one has printed: the first may have died before it heard of the plan.
+void tell_of_void_lines(Context& context) {
+  const Plan& plan = *context.plan;
+  if (!plan.prints_again || context.decisions.printed > plan.printed) return;
+  context.emit(
+      effect::Note{"void", fmt::format("this run may differ from the last. Its lines replace "
+                                       "any that were printed after superstep {}",
+                                       index(plan.superstep))});
+}
+
 }  // namespace
 
 PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier, Pod pod,
@@ -119,6 +129,7 @@ void PodMember::enter_view() {
     job_leader_.reset();
   } else if (!job_leader_) {
     job_leader_.emplace(context_, pod_summaries_);
+    tell_of_void_lines(context_);
   }
   if (!leads) return;
   pod_summaries_.take_the_lead();
@@ -288,7 +299,7 @@ void PodMember::hold(Rank rank, from_worker::Fail failure) {
   const SeatWorkers& workers = workers_by_seat_.at(context_.seating.seat_of(rank));
   const Round sent = workers.position_of(rank)[kJobLevel].sent;
   const bool is_passed = workers.exchange(kJobLevel).outstanding() != sent;
-  failure_ = {std::move(failure.message), is_passed ? sent : Round{index(sent) - 1}, context_.now};
+  failure_ = {std::move(failure), is_passed ? sent : Round{index(sent) - 1}, context_.now};
   context_.stirred = true;
 }
 
@@ -430,7 +441,7 @@ void PodMember::think() {
   context_.decisions.observes = context_.decisions.observes || context_.post.observes();
   if (failure_ && (context_.decisions.printed >= failure_->round ||
                    context_.now > failure_->since + kLongestWaitForLastLines)) {
-    context_.conclude(Outcome::kFailed, failure_->message);
+    context_.conclude_failed(failure_->said);
   }
   if ((orders_.standing.all_running || is_idle) && term_->has_orders)
     publication_store_.keep_mirrored();
@@ -610,13 +621,9 @@ void PodMember::close(const Ending& ending) {
   const bool nothing_to_resume = context_.decisions.job_save == Superstep{} &&
                                  context_.plan->link.sources.empty() && !ending.was_alone;
   DiskRecord last = record();
-  last.finished =
-      outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
-  // A failure that advises a resume allows one. A new job would change the program's files twice.
-  const bool advises_resume = ending.reason.find(", and resume") != std::string::npos;
-  if (outcome == Outcome::kFailed && advises_resume) last.finished = false;
-  if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
-  last.has_failed = outcome == Outcome::kFailed && !advises_resume;
+  last.has_failed = outcome == Outcome::kFailed && !ending.awaits_mending;
+  last.finished = outcome == Outcome::kFinished || (last.has_failed && nothing_to_resume);
+  if (last.finished && last.has_failed) last.fingerprint.clear();
   last.was_stopped = ending.was_saved_first;
   last.printed_bytes = std::max(last.printed_bytes, ending.printed_bytes);
   disk_recorder_.write(std::move(last));

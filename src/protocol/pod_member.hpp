@@ -83,7 +83,7 @@ class PodMember {
 
   // A worker's failure, while the lines that came before it wait for their causes.
   struct Failure {
-    std::string message;
+    from_worker::Fail said;
     Round round{};
     Time since;
   };

@@ -13,6 +13,10 @@ void load_saved_pages(Worker& worker) {
   dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().pages().load();
 }
 
+void report_obstacle(Worker& worker, std::string_view message) {
+  dynamic_cast<worker::Worker&>(worker).report(message, true);
+}
+
 std::optional<std::vector<std::byte>> next_observed(Worker& worker) {
   auto& own = dynamic_cast<worker::Worker&>(worker);
   return own.observer_.next(own.boundaries_.position());

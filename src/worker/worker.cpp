@@ -32,11 +32,11 @@ Worker::Worker(Port& port)
       reader_(agent_, boundaries_),
       supersteps_(agent_, catalog_, boundaries_, loops_) {}
 
-void Worker::report(std::string_view message) {
+void Worker::report(std::string_view message, bool awaits_mending) {
   if (std::exchange(status_, Status::kFailed) == Status::kFailed) return;
   if (supersteps_.has_refused_child()) message = FileGuard::kChildRefused;  // the cause of the rest
   failure_ = fmt::format("rank {}, {}: {}", rank(), loops_.describe(), message);
-  agent_.send(from_worker::Fail{failure_});
+  agent_.send(from_worker::Fail{failure_, awaits_mending});
 }
 
 void Worker::fail(std::string_view message) {

@@ -12,6 +12,7 @@ from faults.agents import Agents
 from faults.injuries import members, polder, signal_all, wait_until_protected, wait_until_whole
 from faults.mixer import Mixer
 from local_cluster import signal_processes, wait_until
+from mpi_programs import in_mount_namespace
 from scripted import PYTHON_ENV, script
 
 
@@ -94,6 +95,26 @@ def test_a_worker_that_hangs_costs_a_rollback(start_mixer):
     os.kill(sick["workers"][0]["pid"], signal.SIGSTOP)
     assert "kept the others waiting" in wait_until_kept_out(job, sick)
     mixer.finish(job)
+
+
+def test_kills_do_not_pass_for_crashes_where_memory_has_run_out(start_job, tmp_path):
+    counts = tmp_path / "vmstat"
+    counts.write_text("oom_kill 0\n")
+    body = f"""
+        import os, pathlib
+        for step in job.supersteps(3):
+            if step.number == 2 and job.rank == 1:
+                kills = len(os.listdir("{tmp_path}/kills")) + 1
+                if kills <= 3:
+                    os.mkdir(f"{tmp_path}/kills/{{kills}}")
+                    pathlib.Path("{counts}").write_text(f"oom_kill {{kills}}")
+                    os.kill(os.getpid(), 9)
+    """
+    (tmp_path / "kills").mkdir()
+    prefix = in_mount_namespace('mount --bind "$0" /proc/vmstat', counts)
+    options = "--shape 3 --local 3 --spares 1 --dead-after 10"
+    result = start_job(options, *script(tmp_path, body), env=PYTHON_ENV, prefix=prefix).finish()
+    assert result.status == 0 and "lack of memory" in result.stderr
 
 
 def test_a_long_superstep_is_ended_only_once(start_job, tmp_path):

@@ -309,6 +309,21 @@ TEST_F(ThirdCopies, AreLentFromTheirFiles) {
   EXPECT_TRUE(std::get<effect::ReadFile>(context_.effects.at(0)).in_place);
 }
 
+TEST_F(ThirdCopies, AreNotPromisedFromADiskThatHangs) {
+  Copier copier(context_);
+  ImageStore image_store(context_, copier, Pod{1},
+                         {{.save = job_save_, .run = 1, .seat_count = 6}});
+  const auto count_answers = [&] {
+    context_.effects.clear();
+    image_store.serve(machine(0), Item::image(Seat{0}, job_save_.point));
+    return context_.effects.size();
+  };
+  count_answers();
+  EXPECT_EQ(count_answers(), 1U);
+  context_.disk_failure = "it has not answered";
+  EXPECT_EQ(count_answers(), 0U);
+}
+
 class Sleeper : public Buffer {
  public:
   Sleeper() : Buffer(kMinAttachedBytes) { adopt_digest({}); }

@@ -9,6 +9,7 @@
 #include "model/codec.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
+#include "protocol/observations/causes.hpp"
 #include "protocol/saves/image.hpp"
 #include "protocol/timer.hpp"
 
@@ -53,6 +54,7 @@ class OneMachine : public testing::Test {
     for (const Seat seat : Range<Seat>{{}, 6}) plan.origin_holders[seat];
     plan.machines = plan.first_seat_count = 6;
     plan.voters.edition = {plan.run};
+    plan.prints_again = prints_again_;
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
   }
 
@@ -131,6 +133,7 @@ class OneMachine : public testing::Test {
     return news ? std::optional(news->view.number) : std::nullopt;
   }
 
+  bool prints_again_ = false;
   Time now_;
   Member self_;
   Save origin_ = save_at(kJobLevel, 0);
@@ -403,6 +406,30 @@ TEST_F(OneMachine, WaitsForObservedValuesAsLongAsTheyAreComing) {
 }
 
 // As the leader of pod 1, whose members have all that they should.
+TEST_F(OneMachine, NoticesIfItsWaitForCausesNeverReachesTheRoot) {
+  Context context{{.shape = Shape::parse("2x3"), .machines = 6}, machine(5), {}, heap()};
+  Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {origin_, origin_}};
+  context.directory.begin(plan);
+  context.plan = plan;
+  context.post.note_observing();
+  const std::map<Seat, SeatWorkers> workers;
+  Observations observations(context, Pod{1});
+  Causes causes(context, Pod{1}, observations, workers);
+  causes.take(Rank{5}, from_worker::AwaitCauses{origin_.position});
+  for (; context.now < Time{3s}; context.now += kHeartbeat) causes.think();
+  EXPECT_EQ(context.post.unanswered_for(2s), std::vector{machine(0).id});
+}
+
+TEST_F(OneMachine, SaysThatLinesAreReplacedIfTheFirstRootNeverCould) {
+  prints_again_ = true;
+  join(1);
+  hear(2, ViewNews{Pod{0}, numbered(1, view_of({1, 1, 2}))});
+  EXPECT_TRUE(std::ranges::any_of(effects_, [](const Effect& effect) {
+    const auto* note = std::get_if<effect::Note>(&effect);
+    return note != nullptr && note->kind == "void";
+  }));
+}
+
 class Protection : public OneMachine {
  protected:
   Protection() {

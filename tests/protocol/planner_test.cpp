@@ -1,6 +1,7 @@
 #include "protocol/lifecycle/planner.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -702,6 +703,20 @@ TEST_F(Planner, DemandsAMajorityOnOneRecordBesideTheDisksOfAFinishedJob) {
   other.fingerprint = {{"program", "b"}};
   other.voters.present = ids_of({20});
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+  other.retired = {kOldJob};
+  other.retired_at[kOldJob] = {2};
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority")) << "it has run since";
+  other.retired_at[kOldJob] = {3};
+  EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
+}
+
+// An open bug. Blank disks may also be spares on the smaller side of a cut.
+TEST_F(Planner, LetsTheSameHostsBeginAgainAfterAPowerCutInTheFirstMoment) {
+  save_job_at(0);
+  wipe({1, 2, 3, 4, 5});
+  volunteers[0].files.clear();
+  volunteers[0].record->voters.edition = {3};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::holds_alternative<Plan>(draw())), "");
 }
 
 TEST_F(Planner, WaitsForAHaltsSavesAlthoughSparesHaveCome) {

@@ -46,6 +46,14 @@ TEST_F(AfterALine, APodSaveThatWasOrderedInIgnoranceOfItIsNeverTaken) {
   EXPECT_TRUE(passes_on({Level{1}, Superstep{90}}));
 }
 
+TEST_F(AfterALine, WorkersOutlastNoRollbackToASaveBeforeTheirStart) {
+  Save next = save_at(kJobLevel, 5);
+  next.position[kJobLevel].sent = next.position[kJobLevel].passed = Round{1};
+  seat_workers_.take(Rank{0}, from_worker::Saved{next.point, next.position});
+  EXPECT_TRUE(seat_workers_.can_outlast_rollback_to(save_at(kJobLevel, 3)));
+  EXPECT_FALSE(seat_workers_.can_outlast_rollback_to(save_at(kJobLevel, 2)));
+}
+
 TEST_F(AfterALine, NoLaterLineCancelsTheSaveOfAMove) {
   orders_.standing.park_at = {pod_save_};
   ASSERT_TRUE(passes_on(pod_save_));

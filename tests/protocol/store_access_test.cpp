@@ -325,5 +325,15 @@ TEST_F(Envoys, LargeNewsComesOnceAndInOneOrder) {
   EXPECT_LT(machines_[20].bytes_received, 4 * large.size());
 }
 
+TEST(StoreCalls, AreRepeatedOnceTheLagOfACutHasPassed) {
+  Time now;
+  Calls calls(MachineId{1}, now);
+  calls.list("spare/", [](const Reply&) {});
+  ASSERT_EQ(calls.take_due({{"a"}, {}, 2s}).size(), 1U);
+  now += 1s;
+  EXPECT_TRUE(calls.take_due({{"a"}, {}, 2s}).empty());
+  EXPECT_EQ(calls.take_due({{"a"}, {}, 1ms}).size(), 1U);
+}
+
 }  // namespace
 }  // namespace polder::store

@@ -295,12 +295,10 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   const bool killed = end.signal == SIGKILL || end.signal == SIGTERM || end.signal == SIGHUP;
   input::WorkerEnded ended{rank, end.success(), killed, end.describe()};
   if (end.signal == SIGKILL) {
-    // The kernel would only kill it again, so this is not a fault to recover from without limit.
+    // The count is the whole host's, so the kernel may have killed another program.
     const std::uint64_t before = std::exchange(out_of_memory_kills_, out_of_memory_kills());
-    if (out_of_memory_kills_ > before) {
-      ended.killed = false;
-      ended.how = "was killed for lack of memory. Use more machines, or a smaller problem";
-    }
+    if (out_of_memory_kills_ > before)
+      ended.how += ", perhaps for lack of memory. If so, use more machines, or a smaller problem";
   } else if (!worker.last_errors.empty()) {
     ended.how += fmt::format(": {}", fmt::join(worker.last_errors, "\n"));
   }

@@ -13,6 +13,7 @@
 #include <cstring>
 #include <sstream>
 
+#include "image/files/obstacle.hpp"
 #include "os/files/files.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
@@ -220,7 +221,7 @@ void require_no_command_cut_short(Notebooks& books, bool awaits_them) {
       TEMP_FAILURE_RETRY(::flock(mark.get(), LOCK_SH));
     }
     if (line.empty() || ::flock(mark.get(), LOCK_SH | LOCK_NB) < 0 || links_of(mark) == 0) continue;
-    throw UsageError(fmt::format(
+    throw Obstacle(fmt::format(
         "what the program's command `{}` left running has been cut short by a fault. Finish that "
         "by hand if it is needed, remove {}, and resume",
         line, path.native()));

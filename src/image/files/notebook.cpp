@@ -16,6 +16,8 @@
 #include "os/files/files.hpp"
 #include "polder/error.hpp"
 
+#include "image/files/obstacle.hpp"
+
 namespace polder::image {
 namespace {
 
@@ -335,7 +337,7 @@ NotebookLocks::NotebookLocks(const NotebookSet& books) {
 
 void NotebookLocks::require() const {
   if (!failure_) return;
-  throw UsageError(fmt::format(
+  throw Obstacle(fmt::format(
       "the program's files in {} must be mended after a fault, and that needs a file lock. Mount "
       "the file system with locks, and resume",
       *failure_));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "image/files/obstacle.hpp"
 #include "image/files/undoing.hpp"
 #include "image/job/observed_log.hpp"
 #include "polder/error.hpp"
@@ -239,7 +240,7 @@ Place Notebooks::find(const std::string& real_path) {
 std::shared_ptr<Notebook> Notebooks::open_in(const std::string& folder) {
   if (!notebook_in(folder)) Notebook::create_in(folder, author_);
   if (std::shared_ptr<Notebook> book = notebook_in(folder)) return book;
-  throw UsageError(
+  throw Obstacle(
       fmt::format("the job's notes in {} are damaged, or that folder is another user's. Put them "
                   "back, and resume",
                   author_.notebook_in(folder)));
@@ -256,7 +257,7 @@ Place Notebooks::open(const std::string& real_path) {
     auto folder = std::ranges::find(folders, start_);
     if (folder == folders.end()) folder = std::ranges::find_if(folders, can_write);
     if (folder == folders.end()) {
-      throw UsageError(fmt::format(
+      throw Obstacle(fmt::format(
           "the program writes {}, but none of its folders on that file system can be written, so "
           "a replay could not tell what the file has had. Make one writable, and resume",
           real_path));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "image/files/obstacle.hpp"
+
 namespace polder::image {
 namespace {
 
@@ -19,7 +21,7 @@ constexpr std::size_t kMostSeen = 1 << 15;
 constexpr std::size_t kMostExcerpts = 1024;
 
 [[noreturn]] void refuse_changed(const std::string& path) {
-  throw UsageError(fmt::format(
+  throw Obstacle(fmt::format(
       "{} has changed since the program read it, or is not on this machine, and a worker that "
       "starts again needs the same bytes. Put the file back, and resume",
       path));

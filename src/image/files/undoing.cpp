@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "image/files/obstacle.hpp"
 #include "os/files/files.hpp"
 #include "polder/error.hpp"
 
@@ -126,7 +127,7 @@ void require_possible(const std::vector<Step>& steps) {
     if (++count <= kMostNamed) named += (count > 1 ? "; " : "") + one;
   }
   if (count > kMostNamed) named += fmt::format("; and {} more", count - kMostNamed);
-  throw UsageError(fmt::format(
+  throw Obstacle(fmt::format(
       "this resume does again all that came after its save, but cannot take back {}. Undo that by "
       "hand if it must not happen twice, create the file {}, and resume",
       named, consent_in(*book)));

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "image/files/obstacle.hpp"
 #include "image/files/undoing.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
@@ -338,7 +339,7 @@ void WrittenFiles::repeat_removals() {
   }
   for (const auto& [identity, book] : noted) book->sync();
   if (newer.empty()) return;
-  throw UsageError(fmt::format(
+  throw Obstacle(fmt::format(
       "the program has removed or renamed {} on another disk, but this machine has got a file of "
       "that name since. Remove it unless the program is to find it, and resume",
       fmt::join(newer, ", ")));
@@ -501,7 +502,7 @@ void WrittenFiles::bring_to_rename(const std::string& from, const std::string& t
 
 void WrittenFiles::refuse_lost(const std::string& path) const {
   if (books_.are_kept()) create_unseen(mark_of_refusal(books_.open(real_path(path))), O_TRUNC);
-  throw UsageError(
+  throw Obstacle(
       fmt::format("the program goes on with {}, but this machine lacks the {} bytes that it had, "
                   "and the save holds no copy. Copy the file here with its time stamp (cp -p), or "
                   "create an empty one to go on without them, and resume. Keep large files, and "

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "image/files/obstacle.hpp"
 #include "polder/binding.hpp"
 #include "polder/pages.hpp"
 
@@ -66,7 +67,7 @@ void Host::run() try {
   begin_superstep();
   threads_.run({std::bind_front(&Host::serve, this), std::bind_front(&Host::report_crash, this)});
 } catch (const std::exception& error) {
-  fail(error.what());
+  fail(error);
 }
 
 void Host::share_variables_with_commands() {
@@ -84,7 +85,7 @@ void Host::share_variables_with_commands() {
   }
 }
 
-std::string Host::save() {
+std::string Host::save() try {
   disk_.prepare_save(core::last_observed(worker_).has_value());
   books_.note_save();
   process_calls_.prepare_save();
@@ -93,6 +94,8 @@ std::string Host::save() {
   out(threads_.stop_all());
   all_fields(out);
   return std::move(out.frame.header);
+} catch (const Obstacle& error) {
+  fail(error);  // the worker would report it as any other
 }
 
 std::vector<ThreadState> Host::restore(const std::string& saved) {
@@ -138,7 +141,7 @@ long Host::serve(const SystemCall& call) try {
     pass_boundary();
   }
 } catch (const std::exception& error) {
-  fail(error.what());
+  fail(error);
 }
 
 std::optional<long> Host::try_to_serve(const SystemCall& call) {
@@ -261,10 +264,15 @@ std::nullopt_t Host::fail_after_output(const std::string& message) {
   return std::nullopt;
 }
 
-void Host::fail(const std::string& message) {
+void Host::fail(const std::exception& error) {
+  fail(error.what(), dynamic_cast<const Obstacle*>(&error) != nullptr);
+}
+
+void Host::fail(const std::string& message, bool is_obstacle) {
   streams_.spill();
   try {
     core::tell_of_unprinted(worker_, "", true);
+    if (is_obstacle) core::report_obstacle(worker_, message);
     job_.fail(message);
   } catch (const std::exception&) {  // it has told the agent
     std::_Exit(EXIT_FAILURE);
@@ -304,7 +312,7 @@ void Host::make_changes(bool is_replaying) try {
   receipt_ = disk_.release(earlier, is_replaying);
   activity_ |= kHolds;
 } catch (const std::system_error& error) {
-  throw UsageError(fmt::format("{}. Mend that, and resume", error.what()));
+  throw Obstacle(fmt::format("{}. Mend that, and resume", error.what()));
 }
 
 void Host::pass_boundary() {

@@ -41,7 +41,8 @@ class Host {
   std::optional<long> exchange(gate::Exchange& exchange);
   std::nullopt_t exit(int status);
   std::nullopt_t fail_after_output(const std::string& message);
-  [[noreturn]] void fail(const std::string& message);
+  [[noreturn]] void fail(const std::exception& error);
+  [[noreturn]] void fail(const std::string& message, bool is_obstacle = false);
   void report_crash(int signal, Address instruction);
 
   void share_variables_with_commands();

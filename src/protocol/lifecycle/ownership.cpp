@@ -137,7 +137,15 @@ bool is_some_agents_own(JobId job, const std::vector<Volunteer>& volunteers) {
 bool is_replaced(const Trace& trace, const Trace& later, const std::vector<Volunteer>& volunteers) {
   const DiskRecord& record = trace.record();
   const DiskRecord& by = later.record();
-  if (!trace.has_work() || is_some_agents_own(by.job, volunteers)) return true;
+  if (is_some_agents_own(by.job, volunteers)) return true;
+  if (!trace.has_work()) {
+    // Its save may be on disks that are yet to come, and the other job may only have had a lent
+    // host.
+    const Fingerprint& command = volunteers.front().fingerprint;
+    const bool is_meant = !record.finished && !difference(record.fingerprint, command) &&
+                          difference(by.fingerprint, command);
+    return !is_meant || is_released(record, by.retired, by.retired_at);
+  }
   // An earlier release did not note what it saw, and may have seen only a lent host.
   if (!by.retired_at.contains(record.job) && trace.is_alike && !later.is_alike) return false;
   return is_released(record, by.retired, by.retired_at) &&

@@ -325,8 +325,11 @@ struct Ending {
   bool was_before_a_run = false;  // no plan could be drawn up
   std::uint64_t printed_bytes = 0;  // by the whole run, if it has finished
   JobId job{};                      // only if that had finished before, so that nothing was run
+  // A failure over something outside the program. The job resumes even if it has no save, since a
+  // new one would change its files twice.
+  bool awaits_mending = false;
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass, was_before_a_run, printed_bytes, job)
+                was_alone, may_pass, was_before_a_run, printed_bytes, job, awaits_mending)
 };
 
 }  // namespace polder

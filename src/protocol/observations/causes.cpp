@@ -47,7 +47,8 @@ void Causes::think() {
   if (waiting_.empty() || !asking_.allows(context_.now, kPatience)) return;
   std::uint64_t until = ~std::uint64_t{0};
   for (const auto& [rank, next] : waiting_) until = std::min(until, next.ordinal());
-  send_cause(context_, context_.roster->leader(Pod{0}), {cause::Await{pod_, until}});
+  // As a question, since nothing else may pass over this link to show that it is broken.
+  context_.post.ask(context_.roster->leader(Pod{0}), CauseMessage{cause::Await{pod_, until}});
 }
 
 void Causes::ask_for_last_runs() {

@@ -85,11 +85,13 @@ void SeatWorkers::suspend(std::vector<input::WorkerSaid> unheard) {
 }
 
 // Workers that have sent nothing since the save lose next to nothing, and may have been read from.
+// Those that have started from a later save never sent the rounds in between.
 bool SeatWorkers::can_outlast_rollback_to(const Save& save) const {
   const auto is_beyond = [&](const Worker& worker) {
     return !worker.ended && worker.position[kJobLevel].sent > save.position[kJobLevel].sent;
   };
-  return !workers_.empty() && log_.in_pod().can_repeat_after(save.position.levels.back().passed) &&
+  return !workers_.empty() && started_at_ <= save.position.ordinal() &&
+         log_.in_pod().can_repeat_after(save.position.levels.back().passed) &&
          std::ranges::all_of(workers_, is_beyond);
 }
 
@@ -124,7 +126,7 @@ std::optional<Image> SeatWorkers::take(Rank rank, FromWorker message) {
   } else if (auto* ahead = std::get_if<from_worker::Ahead>(&message)) {
     worker.ahead = std::move(ahead->position);
   } else if (const auto* fail = std::get_if<from_worker::Fail>(&message)) {
-    context_.conclude(Outcome::kFailed, fail->message);
+    context_.conclude_failed(*fail);
   }
   return std::nullopt;
 }

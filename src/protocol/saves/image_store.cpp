@@ -203,7 +203,8 @@ void ImageStore::serve(const Contact& asker, const Item& item) {
   } else if (files_.is_synced(item)) {
     std::vector<Contact>& askers = read(item).askers;
     if (std::ranges::count(askers, asker.id, &Contact::id) == 0) return askers.push_back(asker);
-    context_.post.send(asker, ReadingImage{item});
+    // A read from a disk that hangs never ends, and the asker would wait for as long.
+    if (context_.disk_failure.empty()) context_.post.send(asker, ReadingImage{item});
   }
 }
 

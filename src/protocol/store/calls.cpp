@@ -30,7 +30,7 @@ Calls::Pending& Calls::add(std::variant<Write, Listing> request) {
   } else {
     listings_[std::get<Listing>(request).prefix] = last_id_;
   }
-  return pending_[last_id_] = {.request = std::move(request), .due = now_};
+  return pending_[last_id_] = {.request = std::move(request), .sent = now_};
 }
 
 Calls::Pending& Calls::listing_of(const std::string& prefix) {
@@ -119,8 +119,9 @@ std::vector<Calls::Attempt> Calls::take_due(const Ways& ways) {
     const std::vector<std::string>& open = pending.askers.own ? ways.for_own : ways.for_others;
     std::vector<std::string>& tried = pending.tried;
     const auto last = tried.empty() ? std::nullopt : std::optional(tried.back());
-    if (open.empty() || (now_ < pending.due && std::ranges::count(open, last.value()) > 0))
-      continue;
+    // By the present lag, since the first answer after a cut seems to have taken as long as that.
+    const Time due = pending.sent + std::max(pending.patience, 2 * ways.lag);
+    if (open.empty() || (last && now_ < due && std::ranges::count(open, *last) > 0)) continue;
 
     auto way = std::ranges::find_if(
         open, [&](const std::string& one) { return std::ranges::count(tried, one) == 0; });
@@ -131,9 +132,8 @@ std::vector<Calls::Attempt> Calls::take_due(const Ways& ways) {
     tried.push_back(*way);
     attempts.push_back({*way, {id, pending.request}, last});
     pending.patience = std::clamp(2 * pending.patience, kLeastPatience, kMostPatience);
-    pending.due =
-        now_ + std::max(pending.patience, 2 * ways.lag) +
-        std::min<Duration>(kPatiencePerByte * size_of(attempts.back().call), kMostPatienceForSize);
+    pending.sent = now_ + std::min<Duration>(kPatiencePerByte * size_of(attempts.back().call),
+                                             kMostPatienceForSize);
   }
   return attempts;
 }

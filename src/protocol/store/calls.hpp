@@ -55,7 +55,7 @@ class Calls {
     Askers latecomers;
     std::vector<std::string> tried;  // in this round
     Duration patience{};
-    Time due;
+    Time sent;  // its last attempt, with all its bytes
   };
 
   Pending& add(std::variant<Write, Listing> request);

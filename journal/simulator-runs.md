@@ -56,7 +56,7 @@ since a spare may come after the plan. It now counts a spare if the plan knows o
 
 Seed 9718 halted needlessly. A machine with a full disk gave up its seat before any pod-mate had entered the first view, so none of those could deny that values had been observed. The leaver can, and its word now counts.
 
-In seed 6716 the check was wrong. It expected a resume from a halt's saves although both disks of one seat had stayed away. It now expects that only if the hosts that come have every seat's newest file.
+In seed 6716 the check was wrong. It expected a resume from a halt's saves although both disks of one seat had stayed away. It now expects that only if the hosts that come have, for every seat, a file at or after the reported save.
 
 ## The first long run after the redesigns
 
@@ -109,7 +109,14 @@ A seed that passes after a change is weak evidence, since its schedule may have 
 | the nine segmentation faults | Mended as above, with `NextView.LeavesALastMachineItsSeatsIfNobodyCanTakeThem`. |
 | 200953348 | A wrong check. The only disk with a former seat's file stayed away, and the check took a regrouped seat of the same number for it. It now tells numbers of seats apart. |
 | 200780686, 200869690, 200949995 | A wrong check. Each resume had only a shorter cause log than its records marked, and gave the notice that its lines replace the earlier ones. Only the simulator knew that no line rested on the lost part. The check now allows that, with the notice, if no seated disk or archive reaches the mark. |
-| 200773028 | Still fails. A cut-off leader named a pod's save in an event, and the pod then lost two of its three machines. The third rebuilt it from the start, with the right result, where the check asks for a halt. |
-| 200558227 | Still fails. An unprotected job began again on another number of machines, and gave the notice before it repeated its lines. |
+| 200773028 | No bug, but it still fails. A cut-off leader named a pod's save in an event, and the pod then lost two of its three machines. The third rebuilt it from the start, with the right result, where the check asks for a halt. The guarantees say "promise 5, unless the pod can still rebuild", and a halt would lose more. We left the check stricter than that. |
+| 200558227 | A wrong check. An unprotected job that had observed gave the notice, and repeated its lines, as the manual says. Only the simulator knew that they came before the first value. The check now allows that, with the notice. |
+| 200195129, 200590427, 200764356, 200856613 | [A bug](bugs/survivor-of-a-later-start-hangs-a-replay.md), mended. Only the third still reached it. |
+| 200337036 | [A bug](bugs/wait-for-causes-hangs-on-a-broken-link.md), mended. |
+| 200827651 | Still fails, by reading with no hang. A host with a dead disk is seated again as a last resort, and the check allows for only one wait of 30 s. |
+| 200734138 | Still fails, by reading with no hang. A hung disk held the other workers for 6 s of the superstep, so the hung worker gets ten times that, and the check allows 45 s. |
+| 200014763 | Still fails: [the first moment](one-chain.md#the-first-moment), twice in a row. |
+| 200263393, 200346413, 200591059, 200642886, 200660022, 200794559 | Still halt. In those that we read, a cut or lost calls and a crash keep a pod from the store for most of a cut-off time of 6 s. [One cause](bugs/store-call-waits-by-a-stale-lag.md) is mended. |
+| 200569931 | Still fails, and is not traced. |
 
 One calm run on 448 real machines halted at its end, because the root asked one seat for a tally for 60 s. Reading the barrier and the links did not find the cause.

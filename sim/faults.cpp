@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/membership/casualties.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -170,13 +171,27 @@ bool Faults::sicken(Agent& victim) {
   const bool has_peers = Seating(settings.shape, settings.machines).seats(*pod).count >= kDomains;
   const Ailment ailment =
       world_.random.one_of({kNone, kDies, kIsKilled, has_peers ? kHangs : kDies});
-  if (!ailments_.insert(ailment).second) return true;  // or it may rightly pass for the job's
+  if (!ailments_.insert(ailment).second && may_pass_for_the_jobs(victim, *pod, ailment))
+    return true;
   cure();
   sick_ = &victim.host();
   victim.strike();
   sick_->ailment = ailment;
   sick_->disk.full = sick_->ailment == kNone;
   return true;
+}
+
+// Two machines of a pod with one symptom at one place speak against the program.
+bool Faults::may_pass_for_the_jobs(const Agent& victim, Pod pod, Ailment ailment) {
+  if (sick_ != nullptr && sick_->agent != nullptr && ledger_.pod_of(*sick_->agent) == pod)
+    return true;
+  const Status status = victim.status();
+  const bool is_of_disk = ailment == Ailment::kNone;
+  const std::uint64_t passed =
+      is_of_disk ? index(status.job_save) : place_of(status.pods.at(index(pod)).saved);
+  return std::ranges::any_of(ledger_.view(pod).casualties, [&](const Casualty& one) {
+    return (one.symptom == Symptom::kBadDisk) == is_of_disk && one.place >= passed;
+  });
 }
 
 void Faults::cure() {

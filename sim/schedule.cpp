@@ -207,25 +207,17 @@ class Schedule : Observer {
     }
   }
 
-  // The ordinal of each seat's, for each number of seats. A halt's saves need one of the two disks
-  // of every seat.
-  using NewestFiles = std::map<std::pair<std::size_t, Seat>, std::uint64_t>;
-  NewestFiles newest_files_on(const std::vector<Host*>& hosts) const {
-    Superstep job_save{};
-    for (const Host& host : world_.hosts) {
-      if (host.disk.record && host.disk.record->job == job_)
-        job_save = std::max(job_save, host.disk.record->job_save);
-    }
-    NewestFiles newest;
+  // With each number of seats. A halt's saves need one of the two disks of every seat.
+  std::set<std::pair<std::size_t, Seat>> seats_saved_on(const std::vector<Host*>& hosts) const {
+    std::set<std::pair<std::size_t, Seat>> seats;
     for (const Host* host : hosts) {
       for (const Disk::File& held : host->disk.files) {
         const SaveFile& file = held.name;
-        if (file.job != job_ || job_superstep(file.save) < job_save) continue;
-        std::uint64_t& order = newest[{file.seat_count, file.seat}];
-        order = std::max(order, ordinal(file.save));
+        if (file.job == job_ && job_superstep(file.save) >= copies_.expected())
+          seats.emplace(file.seat_count, file.seat);
       }
     }
-    return newest;
+    return seats;
   }
 
   // The founders are in three domains, and come first. The others come within a moment.
@@ -236,14 +228,14 @@ class Schedule : Observer {
       host.refuses = true;
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
-    const NewestFiles newest_files = newest_files_on(hosts);
+    const auto saved_seats = seats_saved_on(hosts);
     const std::size_t machines = world_.settings.machines;
     std::vector<Host*> late(
         hosts.begin() + (all_hosts ? std::ssize(hosts) : static_cast<std::ptrdiff_t>(machines)),
         hosts.end());
     hosts.resize(hosts.size() - late.size());
     std::ranges::copy(shortages_.thin_out(hosts), std::back_inserter(late));
-    if (newest_files_on(hosts) != newest_files) copies_.expect_nothing();
+    if (seats_saved_on(hosts) != saved_seats) copies_.expect_nothing();
     if (!late.empty() && random_.percent(50)) boot_late(late);
     const bool spares_stand_by = all_hosts && world_.random.percent(50);
     std::set<std::string> founding;

@@ -20,6 +20,7 @@ class CopyCheck : public Observer {
 
   // The run has halted with all its memories and disks, and the next has all those disks.
   void expect_to_resume_from_memory() { due_after_halt_ = saved_; }
+  Superstep expected() const { return due_after_halt_; }
   void expect_nothing() { due_after_halt_ = {}; }  // a fault has come first, or disks are away
 
   void on_run() override;

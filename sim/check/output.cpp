@@ -170,6 +170,8 @@ void OutputCheck::follow_resume(const Plan& plan) {
   const auto [earliest, latest] = std::ranges::minmax(plan.origins, {}, passed);
   const Shown shown = shown_[plan.job];
   const bool lacks_causes = shown.round > passed(earliest) && !can_replay(plan, shown);
+  // Without protection, no disk tells whether a line came before the first observed value.
+  const bool has_no_log = !world_.settings.protect && first_observed_ && plan.prints_again;
   first_observed_.reset();
   replayed_ = lacks_causes ? Round{} : shown.round;
   if (lacks_causes) shown_.erase(plan.job);
@@ -179,9 +181,9 @@ void OutputCheck::follow_resume(const Plan& plan) {
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
                               host.disk.record->job == plan.job &&
                               host.disk.record->run >= printing.run;
-    printing.was_forgotten =
-        printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
-        ((lacks_causes || world_.settings.accept_older_save) && printing.round > passed(earliest));
+    printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
+                             ((lacks_causes || has_no_log || world_.settings.accept_older_save) &&
+                              printing.round > passed(earliest));
     printing.is_void = printing.is_void || (is_known_to_differ && printing.round > passed(latest));
   }
 }

@@ -37,6 +37,13 @@ TEST_F(Healing, AWantedVoterGetsTimeAndAnUnwantedOneDoesNot) {
   expect(Kind::kRemove, "c");
 }
 
+TEST_F(Healing, WaitsLongForAVoterThatMayOnlyBeBusy) {
+  state_.members[2].silent_for = 29s;
+  expect_nothing();
+  state_.members[2].refused = true;
+  expect(Kind::kRemove, "c");
+}
+
 TEST_F(Healing, NothingChangesWithoutALiveQuorum) {
   state_.members[1].silent_for = state_.members[2].silent_for = 1min;
   expect_nothing();

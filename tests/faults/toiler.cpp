@@ -44,6 +44,7 @@ void freeze_an_owner_and_read_it(polder::Job& job, const std::filesystem::path& 
       std::ifstream(folder / "owner") >> owner;
       if (owner > 0 && create_directory(folder / "frozen")) kill(owner, SIGSTOP);
       job.print(std::to_string(step.get(table, 2 * kCells)));
+      std::fputs("rank 0 has read\n", stderr);
     }
     const auto tile = step.overwrite(table);
     for (auto x = tile.tile().begin[0]; x < tile.tile().end[0]; ++x) tile(x) = step.number();

@@ -123,14 +123,11 @@ def test_a_replay_after_a_boot_knows_another_file_system(shuffle, tmp_path):
 
 @pytest.mark.parametrize("name", ["home", "job"])
 def test_a_disk_that_goes_back_to_the_save(shuffle, tmp_path, name):
-    while True:
-        shuffle.save()
-        shutil.copytree(tmp_path / name, tmp_path / "backup")
-        saves = set(tmp_path.glob("job/*/saves/*"))
-        shuffle.go_on().kill()
-        if saves >= set(tmp_path.glob("job/*/saves/job-*")):
-            break
-        shutil.rmtree(tmp_path / "backup")  # a slow run has taken a job save of its own accord
+    shuffle.save()
+    shutil.copytree(tmp_path / name, tmp_path / "backup")
+    saves = set(tmp_path.glob("job/*/saves/*"))
+    shuffle.go_on().kill()
+    assert saves >= set(tmp_path.glob("job/*/saves/job-*"))
     restore_in_place(tmp_path / "backup", tmp_path / name)
     # A backup of the job may have a few observed values, after which the files cannot be replayed.
     shuffle.finish_as_mpich(may_ask_for=AFRESH if name == "job" else None)

@@ -87,6 +87,14 @@ def test_a_failed_resume_leaves_the_old_save_as_it_is(fixture, start_job, tmp_pa
     check_end(resume("veteran-moved"), fixture)
 
 
+@pytest.mark.xfail(strict=True, reason="a run records itself before its workers can fail")
+def test_a_failed_resume_leaves_the_old_records_as_they_are(start_job, tmp_path):
+    job = shutil.copytree(Path(__file__).parent / "format-1-b48aecc/job", tmp_path / "job")
+    old = records(job)
+    start_job("--shape 2x2 --accept-changed-program", program("settler"), directory=job).finish()
+    assert records(job) == old
+
+
 def test_changed_arguments_are_not_accepted(resume):
     refused = resume("--accept-changed-program", "more").finish()
     assert refused.status == REFUSED and "arguments changed" in refused.stderr

@@ -84,7 +84,7 @@ TEST(Schedules, KeepThePromisesWhileSeveralMachinesAreDrained) {
 
 // A schedule's own check lets a pod that has swapped restart any number of times.
 TEST(Schedules, ASwapAloneCostsOneRestartAndNoRollback) {
-  const Seeds seeds{.count = 500, .processes = std::thread::hardware_concurrency()};
+  const Seeds seeds{.count = 1200, .processes = std::thread::hardware_concurrency()};
   Score score = try_seeds(seeds, [](std::uint64_t seed) {
     const std::vector favoured{FaultKind::kSlowDown};
     Coverage met = run_schedule(seed, Verbosity::kSilent, Plant::kNone, favoured);

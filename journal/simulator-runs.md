@@ -120,3 +120,14 @@ A seed that passes after a change is weak evidence, since its schedule may have 
 | 200569931 | Still fails, and is not traced. |
 
 One calm run on 448 real machines halted at its end, because the root asked one seat for a tally for 60 s. Reading the barrier and the links did not find the cause.
+
+## Runs over all four ranges
+
+From the seeds 300000000, 1300000000, 2300000000 and 1000300000000, and then from ten million higher.
+
+| code | schedules | failed |
+|---|---|---|
+| `a0999044` | 39,600 | [a hang](bugs/hung-disk-promises-a-save-for-ever.md), since mended; [two keepers lost at the start](open-in-the-core.md#with-no-test); a read that waited |
+| with those mends | 41,200 | four reads that waited |
+
+All five waits were in the range whose arrays are [open on demand](bugs/read-of-an-array-on-demand-waits-for-its-crashed-owner.md). We did not trace them.

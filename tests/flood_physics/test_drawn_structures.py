@@ -186,6 +186,19 @@ def test_a_wide_pump_keeps_its_ends_on_their_sides_of_a_dike_of_the_terrain(lab,
     check([near("drained", drained, 600, 0.001), conserved(out)])
 
 
+@pytest.mark.parametrize("start, end", [([36, 35], [46, 45]), ([38, 30], [60, 50])])
+def test_a_hot_start_keeps_the_water_of_strands_that_a_dike_has_moved(lab, start, end):
+    """With no dike they lie as in a state of release 0.4.0."""
+    grid, pump = Grid(40, 40, 2), {"from": start, "to": end, "discharge": 5, "width": 30}
+    keys = dict(terrain=0 * grid.x, manning=0.03, pump=[pump])
+    first = lab.run(grid, **keys, initial_level=2, duration=60)
+    levee = {"points": [[40, -9], [40, 99]], "crest": 9}
+    state = str(first.folder / "state.zarr")
+    out = lab.run(grid, **keys, levee=[levee], initial_state=state, duration=120)
+    stored = out.series("balance", "stored").values[-1]
+    check([near("stored", stored, 2 * 80 * 80, 1e-7), conserved(out)])
+
+
 def test_no_strand_ends_on_the_uneven_top_of_a_dike(lab):
     grid = Grid(40, 40, 2)
     dike = np.select([grid.x == 39, grid.x == 41], [8.0, 9])

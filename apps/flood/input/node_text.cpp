@@ -27,6 +27,16 @@ NodeRecord record_in(const Json& row) {
   return record;
 }
 
+// Release 0.4.0 laid the same strands with no regard for dikes.
+Wiring wiring_of(const Json& parts, Problem problem) {
+  const Wiring present(problem);
+  for (Pipe& pipe : problem.pipes) pipe.strands = pipe.strands_of_0_4;
+  return std::ranges::max(present, Wiring(problem), {}, [&](const Wiring& one) {
+    return std::ranges::count_if(
+        one.parts, [&](const Wiring::Part& part) { return parts.contains(part.identity); });
+  });
+}
+
 }  // namespace
 
 std::string describe_nodes(const Scenario& scenario, std::span<const NodeRecord> records) {
@@ -48,16 +58,24 @@ std::optional<std::vector<NodeRecord>> nodes_in(const std::string& text,
   const Json json = Json::parse(text);
   const auto shift = static_cast<float>(json.at("datum").get<double>() - scenario.datum);
   const Wiring wiring(scenario.problem);
+  const Wiring saved = wiring_of(json.at("parts"), scenario.problem);
   std::vector<NodeRecord> records;
-  for (const Wiring::Part& part : wiring.parts) {
+  for (const Wiring::Part& part : saved.parts) {
     for (const Json& row : json.at("parts").value(part.identity, Json::array())) {
       NodeRecord record = record_in(row);
       if (record.node >= part.nodes) return std::nullopt;
       record.node += part.first_node;
-      const Index ages = record.node < wiring.links.size() ? wiring.links[record.node].delay : 0;
+      const Index ages = record.node < saved.links.size() ? saved.links[record.node].delay : 0;
       if (record.age < NodeRecord::kOwn || record.age >= ages) return std::nullopt;
       for (Signal* signal : {&record.state.said, &record.state.heard}) signal->bed += shift;
-      records.push_back(record);
+      if (record.age == NodeRecord::kOwn) {
+        records.push_back(record);
+        continue;
+      }
+      // Signals hold totals, so a strand of another length may drop its oldest, or repeat it.
+      const Index delay = wiring.links[record.node].delay;
+      const Index end = record.age + 1 == ages ? delay : std::min<Index>(record.age + 1, delay);
+      for (; record.age < end; ++record.age) records.push_back(record);
     }
   }
   return records;

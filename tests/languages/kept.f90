@@ -13,7 +13,7 @@ program kept
   type(particle), target :: particles(3)
   type(particle), allocatable, target :: cloud(:)
   real(8), allocatable, target :: old(:, :), new(:, :), spare(:, :)
-  integer, allocatable, target :: series(:)
+  integer, allocatable, target :: series(:), made(:), moved(:)
   logical, allocatable, target :: wet(:, :, :)
   integer, target :: counts(5) = 0, wide(30000)
   character(3), target :: name = 'abc'
@@ -38,6 +38,9 @@ program kept
   if (what == 'type') call polder_keep(basin)
   if (what == 'section') call polder_keep(wide(::2))
   if (what == 'cloud') call polder_keep(cloud)
+  made = [0]
+  if (what == 'moved') call polder_keep(made)
+  call move_alloc(made, moved)
   step = polder_loop(6)
   do while (polder_next(step))
     new = old + 1
@@ -54,6 +57,8 @@ program kept
     if (what == 'cloud') cloud = [cloud, particle()]
     write (line, '(*(g0,1x))') nint(old), counts, particles, name, nint(basin%level), size(cloud)
     if (allocated(wet)) write (line(len_trim(line) + 1:), *) lbound(wet, 1), count(wet(:, 2, :))
+    moved = moved + 1
+    if (what == 'moved') write (line, *) moved
     call polder_print(step, line)
   end do
   call polder_finish()

@@ -103,6 +103,11 @@ def test_a_growing_array_of_a_derived_type_is_kept_or_refused(kept):
     assert run(kept, "cloud").status == 1 or check(kept, "cloud").status == 0
 
 
+@pytest.mark.xfail(strict=True, reason="nothing tells move_alloc from deallocate")
+def test_cells_that_move_to_a_name_that_is_not_kept_are_kept_or_refused(kept):
+    assert run(kept, "moved").status == 1 or check(kept, "moved").status == 0
+
+
 def test_check_finds_a_variable_that_is_lost_between_two_loops(tmp_path):
     result = check(build(tmp_path, "tests/languages/phases.f90"), "100")
     assert result.status == 1 and "hidden state" in result.stdout, result

@@ -71,6 +71,14 @@ class ReducedFilter(Filter):
     def __reduce__(self):
         return ReducedFilter, (self.weights,)
 
+class Gauge:
+    def __init__(self, number, network):
+        self.network, self.facts = network, {"number": number}
+        network[self] = number
+
+    def __hash__(self):
+        return self.facts["number"]
+
 class Clock(ctypes.Structure):
     _fields_ = [("time", ctypes.c_double), ("name", ctypes.c_char_p)]
 """
@@ -189,6 +197,11 @@ CASES = {
         "x = []",
         "x.append(Filter([n])); x[-1].weights = x",
         "len(x), all(y.weights is x for y in x)",
+    ),
+    "own pickle of a key in a cycle": (
+        "x = {}; y = None",
+        "y = y or Filter(Gauge(7, x))",
+        "len(x), x[y.weights]",
     ),
     "text and its buffer": (
         "x = open('rain', encoding='utf-8'); y = x.buffer; z = y.raw",

@@ -101,6 +101,13 @@ class Lab:
         self._script(host, "ip link set eth0 down")
         self._kill(host)
 
+    def power_off_all(self):
+        """So that no host sees another go."""
+        for host in self.names:
+            os.kill(self._holders[host][1], signal.SIGKILL)
+        for host in self.names:
+            self._holders.pop(host)[0].communicate()
+
     def replace(self, host):
         """Another machine under the same name, with an empty disk."""
         self.power_off(host)

@@ -19,10 +19,11 @@ def ssh(lab):
 @pytest.fixture
 def launch(lab, ssh, start_job):
     program = build(lab.shared, "polder-mpicxx", "collected.cpp")
-    (lab.work / "hosts").write_text("\n".join(lab.names))
 
-    def start(case, gap=1000000, more=()):
-        options = f"--shape 3 --spares 1 --hosts hosts --collect results --save-every job={gap}"
+    def start(case, gap=1000000, more=(), spares=1):
+        (lab.work / "hosts").write_text("\n".join(lab.names[: 3 + spares]))
+        options = f"--shape 3 --spares {spares} --hosts hosts --collect results"
+        options += f" --save-every job={gap}"
         words = [*options.split(), *more, "--env", "GATES", "--ssh", ssh.command]
         how = {"env": {"GATES": str(lab.shared)}, "prefix": lab.on(HEAD)}
         return start_job(words, program, case, directory=lab.work / "job", **how)
@@ -57,20 +58,21 @@ def test_a_command_in_the_background_is_waited_for(lab, launch):
 
 
 def test_the_last_files_before_a_power_cut_arrive(lab, ssh, launch):
-    job = launch("frames")
+    job = launch("frames", spares=0)
     wait_until(lambda: "at fault" in job.stdout, "some frames")
-    for host in lab.names:
-        lab.power_off(host)
+    lab.power_off_all()
     job.kill()
     for host in lab.names:
         lab.power_on(host)
         ssh.serve(host)
-    assert results_of(lab, launch("frames")) == {str(number): "x" for number in range(180)}
+    assert results_of(lab, launch("frames", spares=0)) == {
+        str(number): "x" for number in range(180)
+    }
 
 
 @pytest.mark.parametrize("ending", ["stop", "halt"])
 def test_what_a_command_writes_after_a_stop_arrives(lab, launch, ending):
-    job = launch(f"pack_after_the_{ending}")
+    job = launch(f"pack_after_the_{ending}", spares=0)
     wait_until((lab.shared / "begun").exists, "the command")
     if ending == "stop":
         wait_until(lambda: "at fault" in job.stdout, "the gate")
@@ -78,7 +80,7 @@ def test_what_a_command_writes_after_a_stop_arrives(lab, launch, ending):
     assert job.finish().status == 75
     (lab.shared / "pack").touch()
     wait_until(lambda: any((lab.disk(h) / "results/packed").exists() for h in lab.names), "it")
-    assert results_of(lab, launch(f"pack_after_the_{ending}")) == {"packed": "whole"}
+    assert results_of(lab, launch(f"pack_after_the_{ending}", spares=0)) == {"packed": "whole"}
 
 
 def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):

@@ -297,7 +297,6 @@ def test_a_moved_rank_can_unpack_its_input_again(ordeal):
     assert ordeal.answer() == str(1 << 20)
 
 
-@pytest.mark.xfail(strict=True, reason="mpi-moved-rank-loses-the-files-of-a-folder-that-mv-renamed")
 def test_a_folder_that_a_command_has_renamed_keeps_its_files(ordeal):
     ordeal.case = "builds_on_a_moved_folder"
     ordeal.other_disk()

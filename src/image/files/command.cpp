@@ -73,6 +73,17 @@ int status_at_end_of(pid_t child) {
   return status;
 }
 
+void add_with_contents(const std::string& name, std::set<std::string>& names) {
+  names.insert(name);
+  const Descriptor folder = open_unseen(name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!folder) return;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator(path_of(folder), unreadable)) {
+    const std::string last = entry.path().filename();
+    if (!last.starts_with(kUndoPrefix)) add_with_contents(fmt::format("{}/{}", name, last), names);
+  }
+}
+
 std::string suffix_of_background(int rank) { return fmt::format("-{}.ticket.background", rank); }
 
 // A command and all that it starts. Their output passes through here, since they would die of
@@ -133,7 +144,13 @@ std::string name_of_ticket(const Author& author) {
 std::set<std::string> names_on_ticket(const std::string& ticket) {
   std::istringstream list(read_at(open_unseen(ticket), kHeadBytes, status_unseen(ticket).size));
   std::set<std::string> names;
-  for (std::string name; std::getline(list, name, '\0');) names.insert(name);
+  for (std::string name; std::getline(list, name, '\0');) {
+    if (name.ends_with('/')) {
+      names.insert(std::filesystem::path(name).parent_path());
+    } else {
+      add_with_contents(name, names);
+    }
+  }
   return names;
 }
 

@@ -103,7 +103,10 @@ void tell_of_name(int folder, const char* path) {
 void tell_of_folder(int folder, const char* path) {
   if (std::getenv(kListVariable) == nullptr) return;
   tell_by_name(folder, path, [](int file) {
-    if (Message message; read_path(file, message)) add_to_list(message);
+    Message message;
+    if (!read_path(file, message) || message.header.path_bytes + 1 == message.path.size()) return;
+    message.path[message.header.path_bytes++] = '/';
+    add_to_list(message);
   });
 }
 

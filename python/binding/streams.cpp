@@ -2,6 +2,8 @@
 
 #include <pybind11/pybind11.h>
 
+#include <vector>
+
 #include "polder/error.hpp"
 
 namespace polder::python {
@@ -12,6 +14,15 @@ namespace py = pybind11;
 // Unlike isinstance(), this runs none of the program's code.
 bool is_a(py::handle object, const py::object& type) {
   return PyObject_TypeCheck(object.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
+}
+
+// No other thread may run while all objects are held: one that is building a tuple would fail.
+std::vector<py::object> instances_of(const py::object& type) {
+  std::vector<py::object> found;
+  for (const py::handle object : py::list(py::module_::import("gc").attr("get_objects")())) {
+    if (is_a(object, type)) found.push_back(py::reinterpret_borrow<py::object>(object));
+  }
+  return found;
 }
 
 // Only through the layers of open(). A flush of another, such as gzip's, would change its bytes.
@@ -32,10 +43,8 @@ std::set<int> flush_files(const std::set<int>& descriptors) {
   const py::gil_scoped_acquire lock;  // a stencil runs without it
   try {
     const py::module_ io = py::module_::import("_io");
-    const py::object base = io.attr("_IOBase");
-    for (const py::handle object : py::list(py::module_::import("gc").attr("get_objects")())) {
-      if (!is_a(object, base)) continue;
-      const int descriptor = descriptor_of(py::reinterpret_borrow<py::object>(object), io);
+    for (const py::object& object : instances_of(io.attr("_IOBase"))) {
+      const int descriptor = descriptor_of(object, io);
       if (!descriptors.contains(descriptor)) continue;
       try {
         object.attr("flush")();

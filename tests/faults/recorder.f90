@@ -3,7 +3,8 @@ program recorder
   use polder
   implicit none
   type(polder_step) :: step
-  integer :: unit, rows
+  integer :: unit, rows, rain
+  integer :: hour, hours_read = 0
   character(9) :: name
   logical :: may_go
 
@@ -13,11 +14,16 @@ program recorder
   write (name, '(a, i1)') 'rows-', polder_rank()
   open (newunit=rows, file=name, status='replace')
   write (rows, '(a)') 'head'
+  open (newunit=rain, file='rain')
   step = polder_loop(6)
   do while (polder_next(step))
     write (name, '(i1)') step%number
     write (unit, '(a1)', rec=step%number + 1) name
-    write (rows, '(i1)') step%number
+    do while (hours_read <= step%number)
+      read (rain, *) hour
+      hours_read = hours_read + 1
+    end do
+    write (rows, '(i1)') hour
     do while (step%number == 5)
       inquire (file='go', exist=may_go)
       if (may_go) exit

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -152,6 +153,7 @@ def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, langua
     program = BUILD / "bin/streamer"
     if language == "fortran":
         program = build(tmp_path, "tests/faults/recorder.f90")
+        (tmp_path / "rain").write_text("".join(f"{hour}\n" for hour in range(20)))
     words = "--shape 3 --local 3 --save-every job=4", program
     first = start_job(*words)
     first.wait_for(lambda now: now["saved"] == 4)
@@ -161,6 +163,14 @@ def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, langua
     assert [(tmp_path / f"series-{rank}").read_text() for rank in range(3)] == ["012345"] * 3
     for rank in range(3):
         assert (tmp_path / f"rows-{rank}").read_text() == "head\n0\n1\n2\n3\n4\n5\n"
+
+
+def test_a_tuple_may_be_finished_during_a_flush(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    program = Path(__file__).with_name("tuple_builder.py")
+    flags = "--shape 3 --local 3 --dead-after 20 --save-every job=2"
+    job = start_job(flags, *PYTHON, program, env=PYTHON_ENV)
+    assert job.finish().status == 0, job.stderr
 
 
 def test_a_resume_writes_the_lines_that_a_log_has_lost(trial):

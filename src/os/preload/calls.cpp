@@ -152,6 +152,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     }
     const bool is_diverted = file.is_copy() ? file.is_shadow() : file.path() != path;
     if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
+    note_opening(descriptor, flags);
     note_if_appending(descriptor, flags);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));

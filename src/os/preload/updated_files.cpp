@@ -30,6 +30,13 @@ using input_socket::Act;
 std::array<std::atomic<std::uint64_t>, 256> unwritten;
 std::atomic<int> unwritten_count = 0;
 
+// By descriptor, also of a stand-in.
+std::array<std::atomic<bool>, 1 << 12> only_read;
+
+bool has_only_read(int descriptor) {
+  return static_cast<std::size_t>(descriptor) < only_read.size() && only_read[descriptor];
+}
+
 std::uint64_t key_of_open_file(int descriptor) {
   struct stat status {};
   const bool is_file = ::syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode);
@@ -57,6 +64,7 @@ void tell_if_unwritten(Act act, int descriptor, int flags = O_RDONLY) {
 }
 
 int written(int descriptor) {
+  if (has_only_read(descriptor)) only_read[descriptor] = false;
   tell_if_unwritten(Act::kWrite, descriptor);
   return descriptor;
 }
@@ -67,6 +75,14 @@ int lent(int descriptor, int flags = O_RDONLY) {
   return descriptor;
 }
 
+// NumPy writes through a stream of its own, on a duplicate.
+void note_writing_stream(int duplicate) {
+  for (int descriptor = 0; descriptor < std::ssize(only_read); ++descriptor) {
+    if (only_read[descriptor] && key_of_open_file(descriptor) == key_of_open_file(duplicate))
+      only_read[descriptor] = false;
+  }
+}
+
 // These are called where dlsym() must not be: in allocators, signal handlers and the child of a
 // fork. They are null until this library has been initialised.
 const auto next_write = POLDER_NEXT(write);
@@ -74,6 +90,11 @@ const auto next_mmap = POLDER_NEXT(mmap);
 const auto next_dup2 = POLDER_NEXT(dup2);
 
 }  // namespace
+
+void note_opening(int descriptor, int flags) {
+  if (static_cast<std::size_t>(descriptor) < only_read.size())
+    only_read[descriptor] = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;
+}
 
 void watch_for_writes(int descriptor, int folder, const char* path, bool is_diverted) {
   const std::uint64_t key = key_of_open_file(descriptor);
@@ -93,6 +114,8 @@ void watch_for_writes(int descriptor, int folder, const char* path, bool is_dive
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
 extern "C" {
+
+bool polder_has_only_read(int descriptor) { return has_only_read(descriptor); }
 
 ssize_t write(int file, const void* bytes, size_t count) {
   if (next_write == nullptr) return ::syscall(SYS_write, written(file), bytes, count);
@@ -176,7 +199,10 @@ int dup2(int file, int number) noexcept {
   return (next_dup2 != nullptr ? next_dup2 : POLDER_NEXT(dup2))(file, number);
 }
 
-FILE* fdopen(int file, const char* mode) noexcept { return POLDER_NEXT(fdopen)(lent(file), mode); }
+FILE* fdopen(int file, const char* mode) noexcept {
+  if (mode[0] != 'r') note_writing_stream(file);
+  return POLDER_NEXT(fdopen)(lent(file), mode);
+}
 
 void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {

@@ -8,4 +8,7 @@ namespace polder::preload {
 // `is_diverted` if the descriptor leads to a stand-in, whose bytes may reach the file later.
 void watch_for_writes(int descriptor, int folder, const char* path, bool is_diverted);
 
+// Of every opening. A save asks whether the descriptor has written since.
+void note_opening(int descriptor, int flags);
+
 }  // namespace polder::preload

@@ -60,11 +60,17 @@ void call_gfortran(const char* name, Arguments... arguments) {
   reinterpret_cast<void (*)(Arguments...)>(::dlsym(RTLD_DEFAULT, name))(arguments...);
 }
 
+bool has_only_read(int descriptor) {
+  static void* const ask = ::dlsym(RTLD_DEFAULT, "polder_has_only_read");
+  return ask != nullptr && reinterpret_cast<bool (*)(int)>(ask)(descriptor);
+}
+
 // A stream may be in use for as long as the job runs.
 constexpr std::chrono::seconds kLongestWaitForStream{1};
 
 // `fflush(nullptr)` would wait for every stream, even for one that a thread is reading.
-std::set<int> flush_c_streams(const std::set<int>& files) {
+// Adds to `writers` those that write, which the preloaded library does not see.
+std::set<int> flush_c_streams(const std::set<int>& files, std::set<int>& writers) {
   std::set<int> flushed;
   const auto deadline = std::chrono::steady_clock::now() + kLongestWaitForStream;
   for (;;) {
@@ -75,6 +81,7 @@ std::set<int> flush_c_streams(const std::set<int>& files) {
         // A flush also makes the stream forget its place.
         const bool is_file = files.contains(::fileno(stream));
         if (is_file) flushed.insert(::fileno(stream));
+        if (is_file && ::__fwriting(stream) != 0) writers.insert(::fileno(stream));
         if (is_file || ::__fpending(stream) > 0) std::fflush(stream);
         ::funlockfile(stream);
       } else if (::__fpending(stream) > 0) {
@@ -171,7 +178,8 @@ std::vector<Stream> flush_streams() {
       files.insert(descriptor);
   }
   if (!files.empty()) flush_file_buffers();  // each of which has a stream of C
-  std::set<int> flushed = flush_c_streams(files);
+  std::set<int> writers;
+  std::set<int> flushed = flush_c_streams(files, writers);
   if (!files.empty() && flush_of_binding != nullptr) flushed.merge(flush_of_binding(files));
   const auto inquire = reinterpret_cast<void (*)(Inquiry*)>(
       ::dlvsym(RTLD_DEFAULT, "_gfortran_st_inquire", "GFORTRAN_8"));
@@ -189,6 +197,8 @@ std::vector<Stream> flush_streams() {
       if (unit.is_sequential) streams.push_back({descriptor, unit.number});
     }
   }
+  for (Stream& stream : streams)
+    stream.has_written = writers.contains(stream.descriptor) || !has_only_read(stream.descriptor);
   return streams;
 }
 

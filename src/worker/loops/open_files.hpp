@@ -22,6 +22,7 @@ void replace(int descriptor, const Descriptor& other);
 struct Stream {
   int descriptor = 0;
   std::optional<int> unit;  // of gfortran
+  bool has_written = false;
 
   std::int64_t place() const;
   void move_to(std::int64_t place) const;

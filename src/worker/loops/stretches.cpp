@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <optional>
+#include <set>
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
@@ -17,6 +18,13 @@ using input_socket::Act;
 using write_notice::own_page;
 
 bool has_unsynced_files = false;
+
+// The open files that this worker has written, also before it was restored. Of any other, a program
+// that finds its place anew would skip records if the save moved the stream as well.
+std::set<std::string>& written_names() {
+  static auto& names = *new std::set<std::string>;  // a job may finish during exit
+  return names;
+}
 
 // Returns whether the answer is kDone.
 bool tell_agent(Act act, int flags = 0) {
@@ -81,11 +89,17 @@ void note_arrival(const Position& position) {
 StreamPlaces sync_changed_files() {
   StreamPlaces places;
   if (!has_unsynced_files) return places;
-  for (const Stream& stream : flush_streams()) {
-    if (const std::int64_t place = stream.place(); place >= 0)
-      places[name_of(stream)].push_back(place);
+  const std::vector<Stream> streams = flush_streams();
+  for (const Stream& stream : streams) {
+    if (stream.has_written) written_names().insert(name_of(stream));
   }
-  has_unsynced_files = !tell_agent(Act::kEndStretch, O_SYNC) || !places.empty();
+  for (const Stream& stream : streams) {
+    const std::string name = name_of(stream);
+    if (!written_names().contains(name)) continue;
+    if (const std::int64_t place = stream.place(); place >= 0) places[name].push_back(place);
+  }
+  std::erase_if(written_names(), [&](const std::string& name) { return !places.contains(name); });
+  has_unsynced_files = !tell_agent(Act::kEndStretch, O_SYNC) || !streams.empty();
   return places;
 }
 
@@ -98,6 +112,7 @@ void return_streams_to(StreamPlaces places, const std::function<void()>& arrive)
   for (const auto& [stream, first_name] : streams) {
     auto& left = places[places.contains(first_name) ? first_name : name_of(stream)];
     if (left.empty()) continue;
+    written_names().insert(name_of(stream));
     // This host's disk may lack what was written, which must leave no hole.
     std::error_code closed;
     if (file_of_shadow(file_of(stream.descriptor)) ||

@@ -159,7 +159,7 @@ def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path, kind):
     assert result_after_a_crash(start_job, tmp_path, kind, before=25).stdout == "right\n"
 
 
-@pytest.mark.parametrize("way", ["system", "spawn", "fork", "vfork", "execl"])
+@pytest.mark.parametrize("way", ["system", "spawn", "fork", "vfork", "execl", "ended"])
 def test_a_superstep_that_runs_again_starts_no_child(start_job, tmp_path, way):
     result = result_after_a_crash(start_job, tmp_path, f"child-{way}")
     assert result.status == 1 and "tried to start a process" in result.stderr, result

@@ -113,6 +113,20 @@ def test_a_mended_statement_needs_the_users_word_and_allows_no_other_frame(stopp
     assert read_raster(forecast.path / "out/final_depth.tif")[:, 6:].max() == 0
 
 
+def test_a_radar_with_unwritten_pixels_beside_the_terrain_is_unchanged(stopped):
+    forecast = stopped("masked-radar-of-0.4.0")
+    forecast.finish()
+    rain = float(read_table(forecast.path / "out/balance.csv")[-1]["rain"])
+    assert rain == pytest.approx(0.08 * 80**2, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="accepted-old-forecast-takes-other-gauges")
+def test_the_users_word_allows_no_other_gauges(stopped):
+    forecast = stopped("masked-radar-of-0.4.0")
+    forecast.edit('name = "bridge"', 'name = "town"\nx = 55\ny = 55\n[[gauge]]\nname = "bridge"')
+    assert "since this job began" in forecast.refusal(f"{INPUTS} {INCOMPLETE}")
+
+
 def test_any_number_of_series_takes_the_offered_lines(stopped):
     forecast = stopped("six-series-of-0.3.0")
     lines = set(re.findall(r'paste it: discharge = (\{ file = ("[^"]+").*?\})', forecast.refusal()))

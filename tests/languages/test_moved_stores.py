@@ -5,7 +5,7 @@ import shutil
 import pytest
 import zarr
 
-from languages.test_zarr_replays import AFRESH, await_ranks, gated
+from languages.test_zarr_replays import AFRESH, NO_SAVES, await_ranks, gated
 from scripted import PYTHON_ENV
 
 RENAME = """
@@ -61,6 +61,20 @@ def test_a_renamed_store_stays_whole(start_job, tmp_path, place, pods, pod, save
     assert job.finish().status == 0, job.stderr
     assert zarr.load(str(tmp_path / "state.zarr/a")).tolist() == [[6] * 12, [12] * 12]
     assert not (tmp_path / "new.zarr").exists()
+
+
+@pytest.mark.xfail(strict=False, reason="replay-cannot-copy-a-store-that-was-removed")
+def test_a_store_may_be_copied_and_removed(start_job, tmp_path):
+    copy = 'shutil.copytree("new.zarr", "state.zarr"); shutil.rmtree("new.zarr")'
+    body = RENAME.replace('os.rename("new.zarr", "state.zarr")', copy) % IN_A_SUPERSTEP
+    (tmp_path / "end").touch()
+    job = start_job(NO_SAVES, *gated(tmp_path, body), env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(6))
+    job.wait_for(lambda status: all(one["protected"] for one in status["pods"]))
+    job.crash_in_pod(0)
+    (tmp_path / "end").unlink()
+    assert job.finish().status == 0, job.stderr
+    assert zarr.load(str(tmp_path / "state.zarr/a")).tolist() == [[6] * 12, [12] * 12]
 
 
 HISTORIES = """

@@ -128,6 +128,7 @@ void starts_a_child_and_breaks(Job& job, const std::string& way,
       ::execl(words[0], words[0], words[1], words[2], nullptr);
       ::_exit(1);
     }
+    if (way == "ended" && std::system(command.c_str()) == 0) step.end_loop();
     ::wait(nullptr);
     if (step.number() == 0) break;
   }

@@ -137,6 +137,8 @@ std::vector<double> Raster::read(const Window& window, Fetch fetch) const {
   }
   Reader& reader = own_reader(stored);
   std::vector<double> values = (*reader.decoder.*fetch)(stored);
+  // Only now, since the digests in job saves are of blocks that have those values.
+  if (band_.valid) band_.valid->blank_unwritten(values);
   Mosaic& mosaic = reader.mosaic ? *reader.mosaic : mosaic_;
   (std::scoped_lock(mutex_), mosaic.require(holds_lengths() ? &heights_ : nullptr, stored, file_));
   if (doubts_zero() && !file_.nodata && std::ranges::count(values, 0.0) > 0) {

@@ -67,7 +67,7 @@ ValidValues::ValidValues(const GDALMDArray& array, bool is_netcdf)
       {GDT_Int16, NC_FILL_SHORT}, {GDT_UInt16, NC_FILL_USHORT}, {GDT_Int32, NC_FILL_INT},
       {GDT_UInt32, NC_FILL_UINT}, {GDT_Float32, NC_FILL_FLOAT}, {GDT_Float64, NC_FILL_DOUBLE}};
   if (is_netcdf && wrap_ == 0 && !array.GetAttribute("_FillValue") && unwritten.contains(type))
-    missing_.push_back(unwritten.at(type));
+    unwritten_ = unwritten.at(type);
   for (const double least : numbers("valid_min", true)) least_ = least;
   for (const double most : numbers("valid_max", true)) most_ = most;
   if (const auto range = numbers("valid_range", true); range.size() == 2) {
@@ -83,6 +83,11 @@ ValidValues::ValidValues(const GDALMDArray& array, bool is_netcdf)
 double ValidValues::stored(double read) const {
   apply({&read, 1});
   return read;
+}
+
+void ValidValues::blank_unwritten(std::span<double> values) const {
+  if (unwritten_)
+    std::ranges::replace(values, *unwritten_, std::numeric_limits<double>::quiet_NaN());
 }
 
 void ValidValues::apply(std::span<double> read) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,8 @@ class ValidValues {
   // What GDAL has read, with the sign that is meant. NaN if it is no datum.
   double stored(double read) const;
   void apply(std::span<double> read) const;  // the same for each
+  // Those leave netCDF's default fill value, which this makes NaN.
+  void blank_unwritten(std::span<double> values) const;
 
   // Whether 0 is missing by the array's fill value alone, which is zarr-python's default.
   bool fills_with_zero() const { return fills_with_zero_; }
@@ -36,6 +39,7 @@ class ValidValues {
   double scale_ = 1;
   double offset_ = 0;
   std::vector<double> missing_;
+  std::optional<double> unwritten_;
   bool fills_with_zero_ = false;
   double least_ = -std::numeric_limits<double>::infinity();
   double most_ = std::numeric_limits<double>::infinity();

@@ -178,8 +178,9 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   variables_.end_superstep();
   if (is_under_check_) mark_own_output();
   if (loops_.in_reprise()) {
-    if (has_refused_child() && !loops_.has_reprise_ended_loop())
-      throw UsageError(FileGuard::kChildRefused);
+    // A jump may carry off a value that the process was to give.
+    const bool runs_out = loops_.has_reprise_ended_loop() && ending == core::Ending::kNext;
+    if (has_refused_child() && !runs_out) throw UsageError(FileGuard::kChildRefused);
     boundaries_.expire_views();
     stand_ins_.end_superstep();
     skip_wait(frame);

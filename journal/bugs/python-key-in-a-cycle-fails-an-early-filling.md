@@ -2,11 +2,11 @@
 
 **Found by** independent testing of a fix, by a model.
 
-**How it showed.** A gauge took its hash from a dict, and led to the network in which it was a key. Once an object with `__setstate__` held the gauge, a rollback failed the job with a `KeyError`.
+**How it showed.** A gauge took its hash from a dict, and led to the network in which it was a key. Once an object with `__setstate__` held the gauge, a rollback failed the job with a `KeyError`. 0.4.0 restored that program.
 
 **Cause.** The [early filling](python-setstate-is-given-empty-lists-and-dicts.md) came to the network before the gauge's dict. It left a container for later only after an `AttributeError`.
 
-**Fix.** It does so after a `LookupError` too. The last filling still reports any error that remains.
+**Fix.** It does so after any error. The last filling still reports any error that remains.
 
 **Cost.** None.
 

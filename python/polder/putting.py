@@ -41,7 +41,7 @@ def put_early(thing: Any, change: Change, is_new: bool) -> None:
     """Saves call this: see early_parts.py. Within a cycle, a key may have no hash yet."""
     deed = Deed(thing, change, is_new)
     _put_own_state(deed)
-    with contextlib.suppress(AttributeError, LookupError):
+    with contextlib.suppress(Exception):  # put_all() raises any that lasts
         _Items([deed], False).put_all()
 
 

@@ -77,7 +77,7 @@ class Gauge:
         network[self] = number
 
     def __hash__(self):
-        return self.facts["number"]
+        return max(self.facts.values())
 
 class Clock(ctypes.Structure):
     _fields_ = [("time", ctypes.c_double), ("name", ctypes.c_char_p)]
@@ -444,6 +444,28 @@ def test_an_object_ends_when_the_program_drops_it(run_script, inside, after, pri
     """
     result = run_script(body, "1")
     assert (result.status, result.stdout) == (0, printed + "\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a save asks the living object for its state")
+def test_no_closure_is_built_from_later_in_its_superstep(stop_and_resume):
+    body = """
+        class Filter:
+            def __init__(self, gain):
+                self.gain, self.apply = gain, lambda: gain
+
+            def __reduce__(self):
+                return Filter, (self.gain,)
+
+        tuned, total = None, 0
+        for year in job.supersteps(2):
+            if year.number == 0:
+                tuned = Filter(1)
+                continue
+            total += tuned.apply()
+            tuned.__init__(2)
+    """
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + "        job.print(total)")
+    assert (result.status, result.stdout) == (0, "1\n" * 2), result.stderr
 
 
 def test_a_dropped_nest_of_lists_takes_no_deep_stack(run_script):

@@ -14,4 +14,4 @@
 
 The first version still made the empty folders again.
 
-One case is open, and expected to fail in that test: a job of a single pod, with frames from before its save, fails its replay with "frames are gone". The agent's rule counts only what other pods have filled.
+It also failed the replay of a single pod with frames from before its save, since the agent's rule counted only what other pods have filled.

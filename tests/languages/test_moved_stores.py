@@ -36,7 +36,7 @@ IN_A_SUPERSTEP, BETWEEN_LOOPS = "for step in job.once(): rename()", "rename()"
         (2, 0, 13),
         (2, 1, 18),
         (2, 0, 22),
-        pytest.param(1, 0, 13, marks=pytest.mark.xfail(strict=False, reason="frames are gone")),
+        (1, 0, 13),
         (1, 0, 22),
         (1, None, 13),
         (1, None, 18),

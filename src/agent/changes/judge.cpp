@@ -123,6 +123,11 @@ bool Judge::is_overtaken(const std::string& name, Kind kind) const {
            note.replaced.value().stretch >= worker_.now.stretch &&
            notebook_.has_ended(author, std::max(*note.first_removal, worker_.now.stretch));
   };
+  const auto has_standing_write = [&](const Notes& notes) {
+    return any(notes, [&](const Author& author, const Note& note) {
+      return note.has_written && begins_with_standing_change(author, note);
+    });
+  };
   bool is_shared = false;
   // Fortran appends by a seek to the end.
   bool is_appended_to =
@@ -140,7 +145,8 @@ bool Judge::is_overtaken(const std::string& name, Kind kind) const {
         notebook_.any_within(next, [&](const Notes& notes) { return is_followed(notes); }))
       return true;
     if (any(notebook_.notes_on(next), carries_off) &&
-        any_on_or_within(notebook_, next, is_of_other_pod))
+        (any_on_or_within(notebook_, next, is_of_other_pod) ||
+         notebook_.any_within(next, has_standing_write)))
       return true;
     for (const auto& [author, note] : notebook_.notes_on(next)) {
       is_shared |= is_of_other_pod(author, note);

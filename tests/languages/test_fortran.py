@@ -123,6 +123,19 @@ def test_a_job_that_0_4_0_stopped_resumes_with_this_module(start_job, tmp_path):
     assert [each["superstep"] for each in job.events() if each["kind"] == "plan"] == [317]
 
 
+@pytest.mark.xfail(strict=True, reason="its name and its cells now count as two variables")
+def test_a_save_of_0_4_0_fits_an_allocatable_that_is_also_kept_as_cells(start_job, tmp_path):
+    """In 0.4.0 the second keep replaced the first, so the save is the same."""
+    directory = shutil.copytree(ROOT / "tests/languages/fortran-0.4.0", tmp_path / "job")
+    source = (directory / "tally.f90").rename(tmp_path / "tally.f90")
+    once = "call polder_keep(levels)"
+    source.write_text(source.read_text().replace(once, f"{once}; call polder_keep(levels(1:3))"))
+    build(tmp_path, source)
+    options, prefix = "--shape 1 --accept-changed-program", ["env", "-C", tmp_path]
+    result = start_job(options, "./a", directory=directory, prefix=prefix).finish()
+    assert result.status == 0, result.stderr
+
+
 def test_the_example(start_job, tmp_path):
     plate = np.zeros((130, 130))
     for _ in range(500):

@@ -18,9 +18,22 @@ With those fixes too, as `--shape 2x3 --local 6`:
 | the same forecast, with `--cells 2000 --steps 600` | 4.8, 5.1, 5.6 s | 5.1, 5.1, 5.2 s |
 | Python, in which each rank writes a new file in each of 500 supersteps | 1.8, 1.7, 1.9 s | 2.6, 2.6, 2.4 s |
 
-Single runs on a busy host show two larger costs:
+At `2ffe3b8e`, with the fixes to inputs, open streams and kept variables, in the same way. All digests were equal.
+
+| program | 0.4.0 | new |
+|---|---|---|
+| the forecast with `--cells 3000 --steps 1000` and a spare | 16.1, 17.5, 16.8 s | 17.6, 16.4, 17.9 s |
+| the same, with a machine killed after 7 s | 16.4, 22.1, 17.2 s | 18.1, 18.6, 19.8 s |
+| Python, with 10,000 empty supersteps | 6.4, 6.5, 6.3 s | 7.0, 6.8, 7.2 s |
+| Python, in which each rank replaces one file and appends to another in each of 500 supersteps | 2.1, 2.2, 2.2 s | 3.3, 3.3, 3.3 s |
+| the MPI program, with 150 rounds | 8.5, 8.7, 9.0 s | 9.5, 9.1, 9.7 s |
+
+The forecast's medians are 5% longer when calm and 8% with the crash, but the ranges overlap.
+
+Single runs on a busy host show larger costs:
 
 - MPI steps whose ranks talk in turn take about twice as long, since pacing is deleted.
-- A Python superstep with an inner loop reads all writeable data. Beside a constant GiB it takes 240 ms, from 20 µs.
+- 600,000 flushed lines of an MPI program take 8 s, from 4. A hundred commands that append to a log of 70 MB take 24 s, from 7.
+- A Python superstep with an inner loop looks at all writeable data. Beside 100,000 dicts that takes 110 ms. Beside a constant GiB it takes 45 µs, from 20, but 240 ms without Linux 6.7 and `userfaultfd`.
 
-Not measured: a forecast with a crash, and an open stencil's copy to its partner after each advance.
+Not measured: an open stencil's copy to its partner after each advance, the notes on Zarr writes, and the nodes of an open edge with inflows.

@@ -15,12 +15,8 @@ from local_cluster import ROOT
 
 HERE = Path(__file__).parent
 
-# These depend on the moment of a save or a fault, on the host's speed, or on stray memory.
-SOMETIMES = {
-    "damaged-ledger-lets-a-resume-mix-two-inputs",
-    "hot-start-stopped-while-loading-needs-its-state-despite-a-save",
-    "kept-local-of-a-returned-function-ends-in-a-segfault",
-}
+# These depend on stray memory.
+SOMETIMES = {"kept-local-of-a-returned-function-ends-in-a-segfault"}
 
 # These are fixed, and have no other test.
 FIXED = {

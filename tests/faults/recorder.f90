@@ -5,14 +5,15 @@ program recorder
   type(polder_step) :: step
   integer :: unit, rows, rain
   integer :: hour, hours_read = 0
-  character(9) :: name
+  character(9) :: name, way
   logical :: may_go
 
   call polder_start()
   write (name, '(a, i1)') 'series-', polder_rank()
   open (newunit=unit, file=name, status='replace', access='direct', form='formatted', recl=1)
   write (name, '(a, i1)') 'rows-', polder_rank()
-  open (newunit=rows, file=name, status='replace')
+  call get_command_argument(1, way)
+  open (newunit=rows, file=name, status=way)
   write (rows, '(a)') 'head'
   open (newunit=rain, file='rain')
   step = polder_loop(6)

@@ -4,12 +4,15 @@
 #include <polder/polder.hpp>
 #include <thread>
 
-int main() {
+int main(int argc, char** argv) {
   polder::Job job;
   const std::string rank = std::to_string(job.rank());
   std::ofstream first("series-" + rank);
   std::ofstream series = std::move(first);
-  std::wofstream rows("rows-" + rank);
+  std::vector<std::wofstream> all;
+  all.emplace_back("rows-" + rank);
+  if (std::string_view(argv[argc - 1]) == "moved") all.reserve(all.capacity() + 1);
+  std::wofstream& rows = all.front();
   rows << "head\n";
   for (auto& step : job.supersteps(6)) {
     series.seekp(static_cast<std::streamoff>(step.number())) << step.number();

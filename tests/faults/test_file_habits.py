@@ -17,6 +17,8 @@ HABITS = list(file_habits.HABITS)
 # A resume makes such appends since its save again.
 RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
 FILLING = ["fills_its_own_file", "clears_old_frames", "holds_a_file_that_is_renamed"]
+HEAD_CUTS = pytest.mark.xfail(strict=True, reason="fortran-head-cuts-off-the-saved-rows")
+MOVE_HIDES = pytest.mark.xfail(strict=True, reason="moved-ofstream-loses-its-saved-rows")
 
 
 def contents(folder):
@@ -147,14 +149,22 @@ def test_all_ranks_may_send_their_standard_output_to_one_file(trial, redirection
 
 
 @pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build of the library")
-@pytest.mark.parametrize("language", ["fortran", "c++"])
-def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, language):
+@pytest.mark.parametrize(
+    "language, way",
+    [
+        ("fortran", "replace"),
+        ("c++", "plain"),
+        pytest.param("fortran", "unknown", marks=HEAD_CUTS),
+        pytest.param("c++", "moved", marks=MOVE_HIDES),
+    ],
+)
+def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, language, way):
     monkeypatch.chdir(tmp_path)
     program = BUILD / "bin/streamer"
     if language == "fortran":
         program = build(tmp_path, "tests/faults/recorder.f90")
         (tmp_path / "rain").write_text("".join(f"{hour}\n" for hour in range(20)))
-    words = "--shape 3 --local 3 --save-every job=4", program
+    words = "--shape 3 --local 3 --save-every job=4", program, way
     first = start_job(*words)
     first.wait_for(lambda now: now["saved"] == 4)
     first.kill()
@@ -163,6 +173,18 @@ def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, langua
     assert [(tmp_path / f"series-{rank}").read_text() for rank in range(3)] == ["012345"] * 3
     for rank in range(3):
         assert (tmp_path / f"rows-{rank}").read_text() == "head\n0\n1\n2\n3\n4\n5\n"
+
+
+def test_a_save_leaves_the_buffer_of_a_stream_alone(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    flags = "--shape 1 --local 1 --dead-after 20 --save-every job=1"
+    job = start_job(flags, BUILD / "bin/frame_writer")
+    assert job.finish().status == 0, job.stderr
+    places = ""
+    for number in range(40):
+        places += "." * 2000 * (number % 10 == 9)
+        places += f"{len(places)} "
+    assert (tmp_path / "places-0").read_text() == places
 
 
 def test_a_tuple_may_be_finished_during_a_flush(start_job, tmp_path, monkeypatch):

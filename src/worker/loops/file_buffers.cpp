@@ -1,10 +1,11 @@
 // Each std::filebuf has one std::__basic_file, whose members libstdc++ calls through the dynamic
-// linker. This file stands in for four of them. They are weak, and yield to a static libstdc++.
+// linker. This file stands in for five of them. They are weak, and yield to a static libstdc++.
 #include "worker/loops/file_buffers.hpp"
 
 #include <dlfcn.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <fstream>
 #include <functional>
 #include <map>
@@ -42,23 +43,60 @@ void with_users(const std::function<void(Users&)>& work) {
   work(users);
 }
 
-void note_use(File* file) {
+// How much of each buffer a save has written already. Under `users_mutex`, and by the stream of C,
+// which follows a buffer that is moved.
+std::map<std::FILE*, std::streamsize>& written_ahead() {
+  static auto& sizes = *new std::map<std::FILE*, std::streamsize>;
+  return sizes;
+}
+
+// Returns how many of these bytes are in the file already.
+std::streamsize note_write(File* file, std::streamsize size) {
+  std::streamsize done = 0;
   with_users([&](auto& users) {
     if (users.contains(file)) users[file] = std::this_thread::get_id();
+    const auto ahead = written_ahead().find(file->file());
+    if (ahead == written_ahead().end()) return;
+    done = std::min(size, ahead->second);
+    ahead->second -= done;
+    if (ahead->second == 0) written_ahead().erase(ahead);
   });
+  return done;
 }
 
 struct Probe : std::filebuf {
   std::ptrdiff_t offset_of_file() {
     return reinterpret_cast<char*>(&_M_file) - reinterpret_cast<char*>(this);
   }
+
+  static std::string_view output_in(const std::filebuf& buffer) {
+    const char* const begin = (buffer.*&Probe::pbase)();
+    const char* const end = (buffer.*&Probe::pptr)();
+    return begin != nullptr && begin < end ? std::string_view(begin, end) : std::string_view();
+  }
 };
+
+// Leaves the buffer as it is, since another thread may be filling it. That one would wait for
+// `users_mutex` before it could empty it.
+void write_ahead(File* file, const std::filebuf& buffer) {
+  const std::string_view output = Probe::output_in(buffer);
+  if (output.empty()) return;
+  std::streamsize& done = written_ahead()[file->file()];
+  if (done < std::ssize(output)) done += file->xsputn(&output[done], std::ssize(output) - done);
+}
+
+void flush(File* file, std::streambuf* buffer) {
+  using Conversion = std::codecvt<char, char, std::mbstate_t>;
+  const auto* const narrow = dynamic_cast<std::filebuf*>(buffer);
+  if (narrow != nullptr && std::use_facet<Conversion>(narrow->getloc()).always_noconv())
+    return write_ahead(file, *narrow);
+  buffer->pubsync();
+}
 
 void* hidden(const char* name) { return ::dlsym(::dlopen("libstdc++.so.6", RTLD_LAZY), name); }
 
 template <class... Arguments>
-std::streamsize write_by(void* next, File* file, Arguments... arguments) {
-  note_use(file);
+std::streamsize call(void* next, File* file, Arguments... arguments) {
   return reinterpret_cast<std::streamsize (*)(File*, Arguments...)>(next)(file, arguments...);
 }
 
@@ -71,7 +109,7 @@ void flush_file_buffers() {
     for (const auto& [file, user] : users) {
       if (user != std::this_thread::get_id()) continue;
       try {
-        reinterpret_cast<std::streambuf*>(reinterpret_cast<char*>(file) - offset)->pubsync();
+        flush(file, reinterpret_cast<std::streambuf*>(reinterpret_cast<char*>(file) - offset));
       } catch (const std::ios::failure&) {
         continue;  // it cannot convert its text, as the program's own flush will find
       }
@@ -95,13 +133,30 @@ void flush_file_buffers() {
 
 [[gnu::weak]] std::streamsize std::__basic_file<char>::xsputn(const char* text, streamsize size) {
   static void* const next = polder::worker::hidden("_ZNSt12__basic_fileIcE6xsputnEPKcl");
-  return polder::worker::write_by(next, this, text, size);
+  const streamsize done = polder::worker::note_write(this, size);
+  return done + polder::worker::call(next, this, text + done, size - done);
 }
 
 [[gnu::weak]] std::streamsize std::__basic_file<char>::xsputn_2(const char* text, streamsize size,
                                                                 const char* more,
                                                                 streamsize more_size) {
   static void* const next = polder::worker::hidden("_ZNSt12__basic_fileIcE8xsputn_2EPKclS2_l");
-  return polder::worker::write_by(next, this, text, size, more, more_size);
+  const streamsize done = polder::worker::note_write(this, size);
+  return done + polder::worker::call(next, this, text + done, size - done, more, more_size);
+}
+
+// `tellp` adds all of the buffer to this. Any other seek empties the buffer first.
+[[gnu::weak]] std::streamoff std::__basic_file<char>::seekoff(streamoff offset,
+                                                              ios_base::seekdir from) noexcept {
+  static void* const next =
+      polder::worker::hidden("_ZNSt12__basic_fileIcE7seekoffElSt12_Ios_Seekdir");
+  streamoff place = 0;
+  polder::worker::note_write(this, 0);  // so that no save of another thread comes between
+  polder::worker::with_users([&](auto& /*users*/) {
+    const auto& ahead = polder::worker::written_ahead();
+    if (ahead.contains(file())) place = -ahead.at(file());
+  });
+  const streamoff found = polder::worker::call(next, this, offset, from);
+  return found < 0 ? found : place + found;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

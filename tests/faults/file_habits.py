@@ -303,6 +303,17 @@ def logs_in_turn(out: Path, now: Moment, rank: int) -> None:
 
 
 @habit
+def holds_a_shared_log(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == ("before", 0):
+        append(out / "log", now)
+    if (now, rank) == (5, 3):
+        streams[out] = (out / "log").open("a")
+        print(now, file=streams[out], flush=True)
+    if (now, rank) == ("after", 3):
+        streams[out].close()
+
+
+@habit
 def logs_on_both_sides_of_the_fault(out: Path, now: Moment, rank: int) -> None:
     if (now, rank) in [(0, 0), (7, 3), ("late", 3)]:
         append(out / "log", now)

@@ -13,7 +13,7 @@ from languages.test_fortran import build
 from local_cluster import BUILD, SANITIZER, run, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
-HABITS = list(file_habits.HABITS)
+HABITS = [name for name in file_habits.HABITS if name != "holds_a_shared_log"]
 # A resume makes such appends since its save again.
 RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
 FILLING = ["fills_its_own_file", "clears_old_frames", "holds_a_file_that_is_renamed"]
@@ -193,6 +193,15 @@ def test_a_tuple_may_be_finished_during_a_flush(start_job, tmp_path, monkeypatch
     flags = "--shape 3 --local 3 --dead-after 20 --save-every job=2"
     job = start_job(flags, *PYTHON, program, env=PYTHON_ENV)
     assert job.finish().status == 0, job.stderr
+
+
+@pytest.mark.xfail(reason="resume-doubles-lines-of-a-shared-log-that-is-held-open", strict=False)
+def test_a_resume_doubles_no_line_of_a_log_that_is_held_open(trial):
+    trial.prepare(["holds_a_shared_log"])
+    trial.start()
+    trial.job.kill()
+    trial.start()
+    trial.finish()
 
 
 def test_a_resume_writes_the_lines_that_a_log_has_lost(trial):

@@ -8,6 +8,6 @@
 
 **Fix.** They count as waiting, and never as busy.
 
-**Cost.** None.
+**Cost.** On one machine too, a rank that works on alone after the others have exited is now ended once, after `--hung-after`. It does that work again, so an append there comes twice, as it always did on several machines.
 
 **Test.** `test_a_worker_that_hangs_at_its_exit_is_ended` in `tests/faults/test_slow_and_hung.py`.

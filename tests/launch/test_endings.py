@@ -1,6 +1,7 @@
 """A launcher ends a job only when the hosts or the user do, however its news of them lags."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -74,13 +75,16 @@ def test_a_job_that_is_out_of_sight_is_left_running(lab, launch, ticker):
     assert job.stdout.split() == ticker.LINES
 
 
-def begin_outage(lab, launch):
-    job = launch("--cut-off-after", "8", "--resume-attempts", "100")
+def lose_sight_of(lab, job):
     job.wait_for_superstep(2)
     lab.run(HEAD, "ip", "rule", "add", *BLOCKED)
     for host in "abc":
         signal_relay(lab, host, "KILL")
     return job
+
+
+def begin_outage(lab, launch, attempts=100):
+    return lose_sight_of(lab, launch("--cut-off-after", "8", "--resume-attempts", attempts))
 
 
 def end_outage_after_a_failed_attempt(lab, job):
@@ -103,6 +107,41 @@ def test_it_leaves_a_job_that_was_stopped_on_a_host_meanwhile(lab, launch):
     end_outage_after_a_failed_attempt(lab, job)
     result = job.finish()
     assert result.status == 75 and "asked to stop" in result.stderr.splitlines()[-1]
+
+
+@pytest.mark.parametrize("attempts", [1, 100])
+def test_attempts_that_reach_no_host_claim_no_halt(lab, launch, attempts):
+    job = begin_outage(lab, launch, attempts)
+    if attempts > 1:
+        wait_until(lambda: "cannot start without" in job.stderr, "an attempt to fail")
+        job.launcher.terminate()
+    assert job.finish().status == 69
+
+
+def stop_and_lose_the_dir(job):
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    shutil.rmtree(job.directory)
+
+
+def test_a_failed_try_does_not_lock_a_lost_dir_out_of_its_save(lab, launch, ticker):
+    job = launch("--scratch", "scratch")
+    job.wait_for_superstep(2)
+    stop_and_lose_the_dir(job)
+    assert launch("--scratch", "scratch", login="false").finish().status == 2
+    assert job.stdout.split() + ticker.finish(launch("--scratch", "scratch")) == ticker.LINES
+
+
+def test_kept_lines_that_have_caught_up_are_not_missed_when_the_dir_is_lost(lab, launch, ticker):
+    job = lose_sight_of(lab, launch("--save-every", "job=1", "--cut-off-after", "300"))
+    record = lab.disk("a") / "job/disk0/record"
+    wait_until(lambda: b"output.kept" in record.read_bytes(), "kept lines")
+    before = len(job.stdout.split())
+    lab.run(HEAD, "ip", "rule", "del", *BLOCKED)
+    wait_until(lambda: len(job.stdout.split()) > before, "their delivery")
+    job.wait_for(lambda now: len(now["machines"]) == 3 and now["pods"][0]["protected"])
+    stop_and_lose_the_dir(job)
+    assert job.stdout.split() + ticker.finish(launch()) == ticker.LINES
 
 
 def test_a_launching_machine_that_has_restarted_claims_no_halt(lab, launch):

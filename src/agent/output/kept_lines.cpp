@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <ranges>
+#include <utility>
 
 #include "agent/output/old_lines.hpp"
 #include "agent/output/receipt.hpp"
@@ -58,6 +59,18 @@ std::uint64_t released_bytes(const fs::path& path, std::uint64_t offset) {
 bool has_kept_lines(const fs::path& disk) {
   const auto [first, end] = kept_span(disk);
   return first < end || !held_lines(disk).empty();
+}
+
+std::uint64_t delivered_bytes(const fs::path& disk, LinePlace from) {
+  if (!ReceiptFile::exists_in(disk) || !fs::exists(disk / kOutputFile)) return 0;
+  std::uint64_t end = ReceiptFile(disk).read().printed_bytes;
+  for (const auto origins = read_origins(disk);
+       const LineOrigin& origin : std::views::reverse(origins)) {
+    if (origin.offset >= end) continue;
+    const LinePlace beyond = origin.place + (std::exchange(end, origin.offset) - origin.offset);
+    if (!origin.is_kept && origin.place <= from && from < beyond) return beyond.byte - from.byte;
+  }
+  return 0;
 }
 
 std::vector<std::pair<LinePlace, std::string>> read_kept_lines(const fs::path& disk) {

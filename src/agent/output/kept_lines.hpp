@@ -27,6 +27,9 @@ std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t of
 // Of a disk whose agent has ended.
 bool has_kept_lines(const std::filesystem::path& disk);
 
+// How many bytes from that place on a launcher has got from this disk's last agent, without a gap.
+std::uint64_t delivered_bytes(const std::filesystem::path& disk, LinePlace from);
+
 // Those in `output`, the last first.
 std::vector<std::pair<LinePlace, std::string>> read_kept_lines(const std::filesystem::path& disk);
 

@@ -93,10 +93,10 @@ void LineLog::note(bool syncs) {
   }
 }
 
-void LineLog::begin(std::uint64_t run, std::uint64_t byte) {
+void LineLog::begin(std::uint64_t run, std::uint64_t byte, std::uint64_t delivered) {
   const Turn turn(*this);
-  if (mark_.end_of(run)) return;
-  mark_.add({run, byte, byte});
+  if (const auto end = mark_.end_of(run); end && (*end != byte || delivered == 0)) return;
+  mark_.add({run, byte + delivered, byte + delivered});
   note(true);
 }
 

@@ -24,7 +24,8 @@ class LineLog {
   LineLog(LineFolders folders, JobId job) : folders_(std::move(folders)), job_(job) {}
 
   // The run's lines are due from that byte. Those of any other begin with the first at hand.
-  void begin(std::uint64_t run, std::uint64_t byte = 0);
+  // So many after it are known to be `delivered`, which only a mark that was lost does not tell.
+  void begin(std::uint64_t run, std::uint64_t byte = 0, std::uint64_t delivered = 0);
 
   // Writes those that are new, or holds them. False if neither can be done.
   bool print(LinePlace place, std::string_view lines, const WriteLines& write);

@@ -146,6 +146,11 @@ decltype(Settings::first_run) last_run(const std::filesystem::path& directory) {
   return std::nullopt;
 }
 
+// Each of those has ended its part of the earlier runs.
+bool have_most_reported(const std::filesystem::path& directory, const Fleet& fleet) {
+  return 2 * read_job_status(directory).value_or(JobStatus()).machines.size() > fleet.slots.size();
+}
+
 constexpr Duration kFirstPause = std::chrono::seconds(1);
 
 // Launches the job, and again after each halt that --resume-attempts covers.
@@ -155,6 +160,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
   };
   Duration pause = kFirstPause;
+  std::optional<Ending> out_of_reach;  // of a run that may still be going on
   for (unsigned attempts = options.resume_attempts;; --attempts) {
     const Time called = Time::clock::now();
     settings.resumes_by_itself = attempts > 0;
@@ -162,6 +168,12 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
                       return remote::with_late_lines(options, run);
                     }).value();
     remote::set_other_jobs_lines_aside(options, ending);
+    if (ending.outcome == Outcome::kUnknown) {
+      out_of_reach = ending;
+    } else if (!fleet || ending.outcome == Outcome::kFinished || ending.was_asked ||
+               last_run(options.directory) || have_most_reported(options.directory, *fleet)) {
+      out_of_reach.reset();
+    }
     if (fleet && ending.may_pass && !signals().ask_to_end() &&
         remote::enlist_idle_disks(options, *fleet)) {
       take_over(options.directory);
@@ -175,7 +187,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
       std::this_thread::sleep_for(kFirstPause / 10);
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
-      return ending;
+      return out_of_reach.value_or(ending);
     }
     terminal().say(ending.remains == Remains::kNothing
                        ? describe(ending)
@@ -214,7 +226,7 @@ int run_job(RunOptions options) {
     fleet = assemble_fleet(options);
     // Asking the hosts may take long, and a stop finds the launcher by this.
     if (exists(options.directory / kLockFile)) lock = DirectoryLock::try_take(options.directory);
-    options.former_job = remote::find_meant_job(options, *fleet);
+    options.former_job = remote::find_meant_job(options, *fleet, lock);
     if (fleet->uses_slurm && !options.port) options.port = remote::find_free_ports(options, *fleet);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;

@@ -250,13 +250,14 @@ std::optional<JobId> find_saved_job(const RunOptions& options, Fleet& fleet) {
                   options.directory.string(), saved->where));
 }
 
-std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
+std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet,
+                                     std::optional<DirectoryLock>& lock) {
   const Survey survey = ask_hosts(options, fleet);
   const std::optional<SeenJob> job = job_to_adopt(survey, options);
   const std::vector<JobId> discarded = discarded_on_hosts(survey, options);
   if ((!job && discarded.empty()) || signals().ask_to_end()) return std::nullopt;
   claim_folder(options.directory, FolderUse::kJob);
-  const DirectoryLock lock(options.directory);
+  if (!lock) lock.emplace(options.directory);
   if (!job) {
     note_job(options, {.discarded = discarded});
     return std::nullopt;
@@ -280,8 +281,9 @@ std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
 
 }  // namespace
 
-std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet) {
-  if (may_adopt(options, fleet)) return adopt_saved_job(options, fleet);
+std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet,
+                                    std::optional<DirectoryLock>& lock) {
+  if (may_adopt(options, fleet)) return adopt_saved_job(options, fleet, lock);
   if (!can_resume_from_archive(options)) return find_saved_job(options, fleet);
   const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
   if (saved && saved->has_moved) enlist_idle_disks(options, fleet);  // for a halt's saves

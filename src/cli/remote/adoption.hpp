@@ -2,6 +2,7 @@
 // may stand in for a folder that was lost with its launcher.
 #pragma once
 
+#include "agent/disk/lock.hpp"
 #include "cli/remote/fleet.hpp"
 #include "cli/remote/survey.hpp"
 #include "protocol/lifecycle/ownership.hpp"
@@ -27,8 +28,10 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
 
 // The saved job that the run must not pass over, if the archive or a host is seen to have it. A
 // --dir that knows of no job may become that of a saved one, and then the fleet is assembled anew.
+// That takes the lock of --dir, unless the caller has it already.
 // Throws UsageError if --dir knows of a save that these hosts would pass over.
-std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet);
+std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet,
+                                    std::optional<DirectoryLock>& lock);
 
 // Asks the hosts, and adds a spare for each disk of the saved job that had no agent. False if none.
 bool enlist_idle_disks(const RunOptions& options, Fleet& fleet);

@@ -8,7 +8,7 @@
 #include "agent/disk/folder.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/status/machine_status.hpp"
+#include "cli/status/job_status.hpp"
 #include "model/errors.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/net/address.hpp"
@@ -29,18 +29,20 @@ std::optional<std::string> end_earlier_runs(const Order& order) {
   std::optional<std::string> stop;
   if (order.earlier_runs.empty()) return stop;
   for (const fs::path& disk : disks_of(order.scratch, order.owner)) {
-    std::optional<MachineStatus> agent = read_machine_status(disk);
+    const std::optional<MachineStatus> agent = read_machine_status(disk);
     if (!agent || std::ranges::none_of(order.earlier_runs, std::bind_front(was_taken_by, disk)))
       continue;
-    const AgentReport report = agent->report;
+    const AgentReport& report = agent->report;
     if (report.status.pod && report.ending && report.ending->was_asked)
       stop = format_report(report);
     if (!agent->present || report.host != host_name()) continue;
     ::kill(report.pid, SIGUSR2);
-    for (const Time limit = Time::clock::now() + kLastWords;
-         agent && agent->report.pid == report.pid && has_lines_to_note(*agent) &&
-         Time::clock::now() < limit;
-         agent = read_machine_status(disk))
+    const auto is_noting = [&](const MachineStatus& now) {
+      return now.report.pid == report.pid && has_lines_to_note(now);
+    };
+    const Time limit = Time::clock::now() + kLastWords;
+    while (std::ranges::any_of(read_job_status(disk).value_or(JobStatus()).machines, is_noting) &&
+           Time::clock::now() < limit)
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     ::killpg(report.pid, SIGKILL);
   }

@@ -19,10 +19,10 @@ std::filesystem::path claim_disk_for(const Order& order);
 // The user may have meant to resume one of them. The line is no reason to give up the run.
 void mention_other_saves(const Order& order, const std::filesystem::path& disk, int messages);
 
-// Once the agent's run has started.
 // Copies the lines that the job's other folders keep, since no agent may come to those.
 void gather_kept_lines(const Order& order, const std::filesystem::path& disk);
 
+// Once the agent's run has started.
 void note_start_on(const std::filesystem::path& disk, const Order& order);
 
 }  // namespace polder::remote

@@ -29,7 +29,8 @@ struct Lines {
   bool is_kept = false;                     // or else they are of the agent that runs now
   std::uint64_t skipped = 0;                // bytes before the text that the file no longer has
   std::optional<std::uint64_t> first_kept;  // byte of that run, which no launcher may have heard of
-  POLDER_FIELDS(stream, text, place, is_kept, skipped, first_kept)
+  std::uint64_t delivered = 0;              // bytes from that one on, which a launcher did get
+  POLDER_FIELDS(stream, text, place, is_kept, skipped, first_kept, delivered)
 };
 
 }  // namespace polder::remote

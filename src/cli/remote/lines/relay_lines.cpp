@@ -16,10 +16,29 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
+// The record counts so many as printed. They may have been kept on another host, and so the
+// launcher learns that it lacks them.
+std::optional<Lines> end_of_lines(const fs::path& disk) {
+  const std::optional<DiskRecord> record = read_record(disk).record;
+  if (!record || record->printed_bytes == 0) return std::nullopt;
+  Lines end{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true};
+  const auto kept = record->entries.find(kKeptLinesEntry);
+  if (kept == record->entries.end() || kept->second.version != record->run) return end;
+  const auto first = decode<std::uint64_t>(kept->second.value);
+  end.first_kept = first;
+  try {
+    end.delivered = delivered_bytes(disk, {record->job, record->run, first});
+  } catch (const std::system_error&) {
+    return end;  // so all count as due
+  }
+  return end;
+}
+
 }  // namespace
 
 std::vector<Descriptor> RelayLines::begin(const fs::path& disk) {
   disk_ = disk;
+  earlier_end_ = end_of_lines(disk_);
   std::vector<Descriptor> streams = begin_streams(disk_);
   receipts_.emplace(disk_);
   return streams;
@@ -87,16 +106,9 @@ bool RelayLines::pass_on() {
   return is_busy;
 }
 
-// The record counts so many as printed. They may have been kept on another host, and so the
-// launcher learns that it lacks them.
 void RelayLines::pass_on_end() {
-  const std::optional<DiskRecord> record = read_record(disk_).record;
-  if (!record || record->printed_bytes == 0) return;
-  Lines end{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true};
-  const auto kept = record->entries.find(kKeptLinesEntry);
-  if (kept != record->entries.end() && kept->second.version == record->run)
-    end.first_kept = decode<std::uint64_t>(kept->second.value);
-  wire_.send(News(end));
+  if (const auto end = earlier_end_ ? std::exchange(earlier_end_, {}) : end_of_lines(disk_))
+    wire_.send(News(*end));
 }
 
 void RelayLines::pass_on_the_rest(const std::function<void()>& wait) {

@@ -34,6 +34,7 @@ class RelayLines {
   std::filesystem::path disk_;
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;
+  std::optional<Lines> earlier_end_;  // as it was before the streams were begun anew
 };
 
 }  // namespace polder::remote

@@ -69,7 +69,7 @@ bool StandInLines::print_in_order(const Lines& lines) try {
   if (print_error_ != 0) return write(lines.text, {});
   const LinePlace& place = lines.place;
   LineLog& log = log_of(place.job);
-  if (lines.first_kept) log.begin(place.run, *lines.first_kept);
+  if (lines.first_kept) log.begin(place.run, *lines.first_kept, lines.delivered);
   if (lines.is_kept) {
     if (!log.hold(place, lines.text)) return false;
   } else if (std::exchange(job_, place.job) != place.job) {

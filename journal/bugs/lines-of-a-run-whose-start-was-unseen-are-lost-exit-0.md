@@ -13,3 +13,5 @@
 **Test.** `test_missing_lines_are_named` in `tests/launch/test_kept_lines.py`.
 
 **Wrong guess.** Taking all of such a run's lines for due would have failed every job whose `--dir` was lost.
+
+**What failed.** The case "after an upgrade" of `test_kept_lines_are_printed_wherever_the_job_goes_on` then ended with status 1: lines without `output-offsets` are numbered anew. Such a disk no longer tells that byte.

@@ -17,11 +17,13 @@ constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
 // The record counts so many as printed. They may have been kept on another host, and so the
-// launcher learns that it lacks them.
-std::optional<Lines> end_of_lines(const fs::path& disk) {
+// launcher learns that it lacks them. Only of an earlier run can it have missed the start.
+std::optional<Lines> end_of_lines(const fs::path& disk, bool is_of_an_earlier_run) {
   const std::optional<DiskRecord> record = read_record(disk).record;
   if (!record || record->printed_bytes == 0) return std::nullopt;
   Lines end{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true};
+  // Lines without origins are numbered anew, so the record's places say nothing of them.
+  if (!is_of_an_earlier_run || !fs::exists(disk / kOriginsFile)) return end;
   const auto kept = record->entries.find(kKeptLinesEntry);
   if (kept == record->entries.end() || kept->second.version != record->run) return end;
   const auto first = decode<std::uint64_t>(kept->second.value);
@@ -38,7 +40,7 @@ std::optional<Lines> end_of_lines(const fs::path& disk) {
 
 std::vector<Descriptor> RelayLines::begin(const fs::path& disk) {
   disk_ = disk;
-  earlier_end_ = end_of_lines(disk_);
+  earlier_end_ = end_of_lines(disk_, true);
   std::vector<Descriptor> streams = begin_streams(disk_);
   receipts_.emplace(disk_);
   return streams;
@@ -107,7 +109,7 @@ bool RelayLines::pass_on() {
 }
 
 void RelayLines::pass_on_end() {
-  if (const auto end = earlier_end_ ? std::exchange(earlier_end_, {}) : end_of_lines(disk_))
+  if (const auto end = earlier_end_ ? std::exchange(earlier_end_, {}) : end_of_lines(disk_, false))
     wire_.send(News(*end));
 }
 

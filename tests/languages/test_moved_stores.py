@@ -77,6 +77,51 @@ def test_a_store_may_be_copied_and_removed(start_job, tmp_path):
     assert zarr.load(str(tmp_path / "state.zarr/a")).tolist() == [[6] * 12, [12] * 12]
 
 
+CLEARED = """
+        import shutil
+        if job.rank == 0 and os.path.exists("out.zarr"):
+            shutil.rmtree("out.zarr")
+        a = job.array("a", 4, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", %s)
+        for hour in range(3):
+            for step in job.once():
+                stand(f"hour{hour}")
+                step.update(a)[...] += 1
+            if hour < %d:
+                output.write()
+"""
+
+
+@pytest.mark.parametrize("names, writes", [(["time", "x"], 3), (["time", "x"], 2), (["x"], 2)])
+def test_a_store_that_is_cleared_before_the_loops_outlasts_a_resume(
+    start_job, tmp_path, names, writes
+):
+    command = "--shape 2 --local 1 --save-every job=5", *gated(tmp_path, CLEARED % (names, writes))
+    (tmp_path / "hour2").touch()
+    job = start_job(*command, env=PYTHON_ENV)
+    job.wait_for(lambda status: status["job_save"] == 10)
+    job.kill()
+    (tmp_path / "hour2").unlink()
+    job = start_job(*command, directory=job.directory, env=PYTHON_ENV)
+    assert job.finish().status == 0, job.stderr
+    stored = zarr.open_group(str(tmp_path / "out.zarr"), "r")["a"]
+    assert stored.nchunks_initialized == stored.nchunks
+    assert stored.attrs["_ARRAY_DIMENSIONS"] == names
+    assert stored[..., 0].tolist() == ([1, 2, 3][:writes] if "time" in names else 2)
+
+
+@pytest.mark.xfail(strict=False, reason="repeated-rename-of-a-store-finds-its-target-taken")
+def test_a_job_with_no_save_renames_its_store_again(start_job, tmp_path):
+    body = RENAME.replace('shutil.rmtree("state.zarr", ignore_errors=True)', "") % IN_A_SUPERSTEP
+    command = "--shape 2 --local 1 --save-every job=1000", *gated(tmp_path, body)
+    (tmp_path / "end").touch()
+    job = start_job(*command, env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(2))
+    job.kill()
+    (tmp_path / "end").unlink()
+    assert start_job(*command, directory=job.directory, env=PYTHON_ENV).finish().status == 0
+
+
 HISTORIES = """
         a = job.array("a", 4, np.int64)
         output = polder.zarr.Output(job, a, "out.zarr", %s)

@@ -433,6 +433,21 @@ std::optional<std::string> Judge::consumed_file_in(const std::string& folder) co
   return std::nullopt;
 }
 
+// Its files are renamed drafts, of which there are no notes. One name stands for each writer's.
+bool Judge::is_needed_by_zarr_array(const std::string& name) const {
+  const std::string folder = name.substr(0, name.rfind('/') + 1);
+  for (auto at = notebook_.all().lower_bound(folder);
+       at != notebook_.all().end() && at->first.starts_with(folder); ++at) {
+    const std::size_t end = at->first.find("/.zarr-writers/");
+    if (end == name.npos) continue;
+    const std::string array = at->first.substr(0, end + 1);
+    if ((array == folder || array.starts_with(name + '/') || name == folder + ".zgroup") &&
+        stamp_of_link(array + ".progress") && stamp_of_link(name))
+      return true;
+  }
+  return false;
+}
+
 bool Judge::was_published_here(const std::string& name) const {
   return stamp_of_link(name) &&
          any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {

@@ -97,6 +97,9 @@ class Judge {
   // A worker on its way back repeats code from anywhere before its save, so that counts as first.
   const Moment& moment_of_changes() const { return moment_; }
 
+  // Whether it is a file or a folder of an array that the job has written, and that is still there.
+  bool is_needed_by_zarr_array(const std::string& name) const;
+
  private:
   bool is_mate(Rank rank) const;
   bool is_before(const Moment& own, Rank other, const std::optional<Moment>& theirs) const;

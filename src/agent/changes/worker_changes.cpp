@@ -334,6 +334,9 @@ bool WorkerChanges::is_overtaken(const Change& change) {
   if (execution_.is_on_way_back) {
     if (shadows_.current(change.name) != nullptr) return true;
     if (remade_.contains(change.name)) return false;
+    if (change.kind == Kind::kRemove && change.renamed_with.empty() &&
+        judge_of(change.name).is_needed_by_zarr_array(change.name))
+      return true;
   }
   if (missed_ && would_lack_missed_file(change)) return true;
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);

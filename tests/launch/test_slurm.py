@@ -129,17 +129,17 @@ def test_an_agent_keeps_its_step_when_its_connection_is_lost(
     """Where Slurm tracks processes by control group, it kills those of a step that has ended."""
 
     def steps():
-        return set(batches.ask("squeue", "-s", "-ho%i").split())
+        return {int(step.split(".")[1]) for step in batches.ask("squeue", "-s", "-ho%i").split()}
 
     salloc = [*lab.on(HEAD), "salloc", "--nodes=3"]
     job = start_job(
         "--shape 3", *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc
     )
     status = job.wait_for_superstep(2)
-    before = steps()
+    before = set(sorted(steps())[-3:])  # earlier ones have looked for free ports, and may linger
     victim = next(machine for machine in status["machines"] if not machine["root"])
     os.kill(stand_in_of(job, victim), signal.SIGKILL)
-    wait_until(lambda: steps() - before, "another relay")
+    wait_until(lambda: max(steps()) > max(before), "another relay")
     job.wait_for_superstep(job.status()["superstep"] + 10)
     parent = lab.run(victim["host"], "ps", "-o", "ppid=", "-p", victim["pid"]).strip()
     assert lab.run(victim["host"], "ps", "-ww", "-o", "args=", "-p", parent).endswith(" relay\n")

@@ -306,6 +306,9 @@ remote::RunSight RemoteRun::sight_of(const JobStatus& job) const {
 
 bool RemoteRun::have_most_ended() const {
   const auto is_unconfirmed = [](const RemoteMachine& machine) {
+    // One that has heard of its agent's end may still be waiting for a stalled reader.
+    if (read_report(machine.directory) && !fs::exists(machine.directory / kBookmarkFile))
+      return false;
     return machine.stand_in != 0 || machine.stand_in_exit == StandInExit::kIncomplete;
   };
   return 2 * std::ranges::count_if(machines_, is_unconfirmed) <= fleet_.machines;

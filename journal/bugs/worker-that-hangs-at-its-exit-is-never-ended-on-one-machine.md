@@ -1,13 +1,13 @@
 # On one machine, a worker that hangs as it exits is never ended
 
+**Open.** Its fix was taken back.
+
 **Found by** independent testing of the core, by a model.
 
-**How it showed.** The job stayed `running`, also after Ctrl-C.
+**How it showed.** The job stayed `running`, also after one Ctrl-C.
 
-**Cause.** Workers that had exited did not count as waiting, and the first of them was taken for the busy one.
+**Cause.** Workers that have exited do not count as waiting.
 
-**Fix.** They count as waiting, and never as busy.
+**Tried.** Counting them also ended a sound rank that worked on alone after the job's end, and its append came twice. That is worse. What remains of the fix is that a worker which has exited is never blamed for a hang.
 
-**Cost.** On one machine too, a rank that works on alone after the others have exited is now ended once, after `--hung-after`. It does that work again, so an append there comes twice, as it always did on several machines.
-
-**Test.** `test_a_worker_that_hangs_at_its_exit_is_ended` in `tests/faults/test_slow_and_hung.py`.
+**Test.** `test_a_worker_that_hangs_at_its_exit_is_ended` in `tests/faults/test_slow_and_hung.py`, an expected failure.

@@ -60,8 +60,9 @@ def test_a_pod_of_two_machines_has_its_second_try_on_the_other(start_toiler, tmp
     assert job.finish().status == 0 and HANG in job.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="on one machine, no worker waits for it")
 def test_a_worker_that_hangs_at_its_exit_is_ended(start_toiler):
-    result = start_toiler("--shape 4 --local 1", "exit").finish()
+    result = start_toiler("--shape 4 --local 1", "exit").finish(20)
     assert result.status == 0 and "rank 3," in result.stderr
 
 

@@ -22,4 +22,5 @@ def test_a_lost_dir_begins_no_new_job_on_other_hosts(lab, start_job, ticker):
     first.finish()
     shutil.rmtree(first.directory)
     ticker.release()
-    assert "0" not in launch("b").finish().stdout.split()
+    second = launch("b").finish()
+    assert "0" not in second.stdout.split() and "save" in second.stderr

@@ -50,11 +50,8 @@ void HangWatch::think(const Orders& orders) {
       stretch.is_the_start = false;  // or the next superstep of this length would be ended too
       continue;
     }
-    bool has_an_ended_mate = false;
-    for (const Rank rank : context_.seating.ranks(seat))
-      has_an_ended_mate |= workers.has_ended(rank);
-    const bool is_awaited = has_an_ended_mate || orders.has_an_idle_seat ||
-                            is_anybody_beyond(position) || owes_cells(*busy, workers);
+    const bool is_awaited =
+        orders.has_an_idle_seat || is_anybody_beyond(position) || owes_cells(*busy, workers);
     const Duration awaited =
         stretch.awaited.held(context_.now, is_awaited && !orders.has_a_second_try);
     const Duration peers_took = context_.now - stretch.began - awaited;

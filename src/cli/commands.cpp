@@ -65,9 +65,20 @@ void send_signal(const MachineStatus& machine, int number) {
     throw UsageError(
         fmt::format("{} runs on {}, so give this command there", member.name, machine.report.host));
   }
-  if (::kill(machine.report.pid, number) != 0 && errno == EPERM) {
+  const pid_t process = machine.report.pid;
+  const auto is_sent_or_needless = [&] {
+    if (DirectoryLock::signal(process, machine.directory, number)) return true;
+    const std::optional<MachineStatus> now = read_machine_status(machine.directory);
+    return !now || !now->present || now->report.pid != process;
+  };
+  if (await_exit(is_sent_or_needless)) return;
+  if (::kill(process, 0) != 0 && errno == EPERM) {
     throw UsageError(fmt::format("{} belongs to another user", member.name));
   }
+  throw UsageError(
+      fmt::format("{} is said to be process {}, which is not seen to use {}. Give this command as "
+                  "the job's user, and in its container if it has one",
+                  member.name, process, machine.directory.string()));
 }
 
 // One machine of several can tell only if it was in the run, and in touch with it, to the end.
@@ -137,7 +148,7 @@ int stop_job(const fs::path& directory) {
   const auto is_here = [](const MachineStatus& one) { return one.report.host == host_name(); };
   if (runner > 0 && runner == DirectoryLock::holder(directory) && !job.machines.empty() &&
       std::ranges::all_of(job.machines, is_here)) {
-    ::kill(*runner, SIGUSR1);
+    DirectoryLock::signal(*runner, directory, SIGUSR1);
   }
   const auto is_still_called = [](const MachineStatus& one) {
     return one.out_of_reach && is_in_use(one.directory);

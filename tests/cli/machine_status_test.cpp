@@ -1,4 +1,5 @@
 // What `polder status` makes of real directories, around the moment that their agents exit.
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
@@ -13,6 +14,7 @@
 #include "cli/commands.hpp"
 #include "cli/status/job_status.hpp"
 #include "model/codec.hpp"
+#include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
 #include "os/process/spawn.hpp"
@@ -139,6 +141,30 @@ TEST_F(Sighted, AKilledLauncherIsNoLongerStartingItsJob) {
 
   ::kill(launcher.pid, SIGKILL);
   EXPECT_EQ(status().state, JobState::kHalted);
+}
+
+TEST_F(Sighted, NoSignalGoesToAProcessThatALockMerelyNames) {
+  const SlowToDie bystander(job_ / "elsewhere");
+  const Descriptor forged(::open((machine_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = bystander.pid};
+  ASSERT_EQ(::fcntl(forged.get(), F_OFD_SETLK, &range), 0);
+  report_.pid = bystander.pid;
+  write_report(machine_, report_);
+  const std::jthread owner([&](const std::stop_token& done) {
+    const auto is_signalled = [&] {
+      const std::string text = read_file(fmt::format("/proc/{}/status", bystander.pid));
+      return text.find("ShdPnd:\t0000000000000000") == std::string::npos;
+    };
+    while (!done.stop_requested() && !is_signalled())
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    EXPECT_FALSE(is_signalled());
+    ::kill(bystander.pid, SIGKILL);  // which ends a stop that waits for it
+    range.l_type = F_UNLCK;
+    ::fcntl(forged.get(), F_OFD_SETLK, &range);
+  });
+
+  EXPECT_THROW(stop_job(job_), UsageError);
+  EXPECT_THROW(drain_machine(job_, "m0"), UsageError);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -92,6 +93,25 @@ std::optional<pid_t> DirectoryLock::holder(const std::filesystem::path& director
 
 bool DirectoryLock::is_held(const std::filesystem::path& directory) {
   return holder(directory).has_value();
+}
+
+bool DirectoryLock::is_open_in(pid_t process, const std::filesystem::path& directory) {
+  struct stat lock {};
+  if (::lstat((directory / kLockFile).c_str(), &lock) != 0) return false;
+  std::error_code unseen;
+  std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", process), unseen);
+  for (; open != std::filesystem::directory_iterator(); open.increment(unseen)) {
+    // Its other files may lie on a disk that hangs, so only those of that name are looked at.
+    if (std::filesystem::read_symlink(*open, unseen).filename() != kLockFile) continue;
+    struct stat file {};
+    if (::stat(open->path().c_str(), &file) != 0) continue;
+    if (file.st_dev == lock.st_dev && file.st_ino == lock.st_ino) return true;
+  }
+  return false;
+}
+
+bool DirectoryLock::signal(pid_t process, const std::filesystem::path& directory, int number) {
+  return is_open_in(process, directory) && ::kill(process, number) == 0;
 }
 
 bool await_exit(const std::function<bool()>& has_exited) {

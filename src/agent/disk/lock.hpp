@@ -24,6 +24,12 @@ class DirectoryLock {
   static std::optional<pid_t> holder(const std::filesystem::path& directory);
   static bool is_held(const std::filesystem::path& directory);
 
+  // Whether this process is seen to have the lock's file open. The owner of a directory can make
+  // its lock and its reports name any process, so no signal is sent on their word alone.
+  static bool is_open_in(pid_t process, const std::filesystem::path& directory);
+  // Returns false, and sends nothing, unless it is.
+  static bool signal(pid_t process, const std::filesystem::path& directory, int number);
+
  private:
   explicit DirectoryLock(Descriptor file) : file_(std::move(file)) {}
 

@@ -10,6 +10,7 @@
 
 #include "agent/disk/disk.hpp"
 #include "agent/disk/inspection.hpp"
+#include "agent/disk/lock.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
@@ -278,8 +279,8 @@ void LocalRun::let_root_stop_printing() {
     if (std::ranges::none_of(job.machines, has_lines_to_note)) return;
     for (const MachineStatus& machine : job.machines) {  // or another would take over from it
       if (!machine.live) continue;
-      ::kill(machine.report.pid, SIGUSR2);
-      ::kill(machine.report.pid, SIGUSR1);
+      DirectoryLock::signal(machine.report.pid, machine.directory, SIGUSR2);
+      DirectoryLock::signal(machine.report.pid, machine.directory, SIGUSR1);
     }
     processes_.wait(kLookGap);
   }
@@ -304,7 +305,8 @@ Ending LocalRun::run() {
     if (const std::optional<Ending> ending = find_ending(job)) return conclude(*ending);
     const bool is_stopping = signals().ask_to_end();
     for (const MachineStatus& machine : job.machines) {
-      if (is_stopping && machine.live) ::kill(machine.report.pid, SIGUSR1);
+      if (is_stopping && machine.live)
+        DirectoryLock::signal(machine.report.pid, machine.directory, SIGUSR1);
     }
     if (respawns_ && !is_stopping) replace_lost_machines(job);
     clear_away_lost_machines(job);

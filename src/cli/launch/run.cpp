@@ -93,10 +93,12 @@ void take_over(const std::filesystem::path& directory) {
   const JobStatus job = await_earlier_run(directory);
   for (const MachineStatus& machine : job.machines) {
     if (machine.report.host != host_name()) continue;  // its ids mean other processes here
-    if (machine.report.remote_host.empty()) {
-      if (machine.present) ::killpg(machine.report.group, SIGKILL);
-    } else if (DirectoryLock::is_held(machine.directory)) {
-      ::kill(machine.report.pid, SIGUSR2);
+    const AgentReport& report = machine.report;
+    if (!report.remote_host.empty()) {
+      DirectoryLock::signal(report.pid, machine.directory, SIGUSR2);
+    } else if (machine.present && DirectoryLock::is_open_in(report.pid, machine.directory) &&
+               ::getpgid(report.pid) == report.group) {
+      ::killpg(report.group, SIGKILL);
     }
   }
   for (const auto& [number, path] : machine_directories(directory)) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/disk/folder.hpp"
+#include "agent/disk/lock.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/status/job_status.hpp"
@@ -36,7 +37,7 @@ std::optional<std::string> end_earlier_runs(const Order& order) {
     if (report.status.pod && report.ending && report.ending->was_asked)
       stop = format_report(report);
     if (!agent->present || report.host != host_name()) continue;
-    ::kill(report.pid, SIGUSR2);
+    const bool is_its_agent = DirectoryLock::signal(report.pid, disk, SIGUSR2);
     const auto is_noting = [&](const MachineStatus& now) {
       return now.report.pid == report.pid && has_lines_to_note(now);
     };
@@ -44,7 +45,7 @@ std::optional<std::string> end_earlier_runs(const Order& order) {
     while (std::ranges::any_of(read_job_status(disk).value_or(JobStatus()).machines, is_noting) &&
            Time::clock::now() < limit)
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    ::killpg(report.pid, SIGKILL);
+    if (is_its_agent) ::killpg(report.pid, SIGKILL);
   }
   return stop;
 }

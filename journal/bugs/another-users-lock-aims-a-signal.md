@@ -1,0 +1,13 @@
+# Another user's lock could aim root's signal at any process
+
+**Found by** independent testing of the operator's tools, by a model.
+
+**How it showed.** The owner of a job's folder can write its reports, and can take its lock with any length, which stands for the process id. `polder stop`, `polder drain` or `polder run` on that folder then signalled the named process or group, with the rights of whoever gave the command.
+
+**Cause.** The kernel names no holder of such a lock, and the number was taken on trust.
+
+**Fix.** A signal goes only to a process that has the lock's file open, as `/proc` shows, and to its own group. Comparing owners was considered: it would keep root from stopping its own job in a user's folder.
+
+**Cost.** Whoever may not look into the process, such as root in a container without `CAP_SYS_PTRACE`, is told to give the command as the job's user.
+
+**Test.** `Sighted.NoSignalGoesToAProcessThatALockMerelyNames` in `tests/cli/machine_status_test.cpp`. It covers the stop and the drain, and not the start.

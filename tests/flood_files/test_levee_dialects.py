@@ -162,6 +162,25 @@ def test_heights_above_the_ground_are_no_levels(folder):
     assert "count from the ground" in folder.refusal(SEA + save_kml(folder, "relativeToGround"))
 
 
+@pytest.mark.parametrize(
+    "theirs, ours, datum",
+    [("", "", "the ellipsoid"), ("+5710", "+5709", "Ostend"), ("+5709", "+5709", None)],
+)
+def test_heights_on_another_datum_are_no_levels(folder, theirs, ours, datum):
+    crs = osr.SpatialReference()
+    crs.SetFromUserInput(f"EPSG:{UTM}{theirs}")
+    if not theirs:
+        crs.PromoteTo3D()
+    shapes = [stretch((20, -100), (1.8, 1.8))]
+    file = save(folder, "levee.gpkg", shapes, crs.ExportToWkt(["FORMAT=WKT2"]))
+    terrain = f'{{ file = "dem.tif", crs = "EPSG:{UTM}{ours}" }}'
+    if datum:
+        refusal = folder.refusal(SEA + file, terrain=terrain)
+        assert f"count from {datum}," in refusal
+        file = re.search(r"file = \{.*\}", refusal)[0].replace("CODE", str(UTM))
+    assert behind(folder, file, terrain=terrain) == overtopped(folder)
+
+
 def test_a_levee_keeps_its_place_on_a_map_in_kilometres(folder):
     place = (WEST / 1000, 0.01, 0, NORTH / 1000, 0, -0.01)
     write_raster(folder.path / "dem.tif", np.ones((8, 12)), place, epsg=None)

@@ -12,6 +12,8 @@
 namespace flood {
 namespace {
 
+constexpr const char* kEllipsoid = "the ellipsoid";
+
 // A marker for missing data would leave a hole in the levee, or a wall that nothing overtops.
 double checked_crest(double crest, double unit, const std::string& place) {
   if (!is_height(crest * unit) || (is_customary_mark(crest) && (crest <= -99 || crest >= 999)))
@@ -155,13 +157,37 @@ class LayerReader {
         if (cells.contains(0, 0)) refuse_marks(*all, unit, terrain);
         return Finding();
       };
-      requirements.push_back({{search}, [](std::span<const Finding>) {}});
+      const auto check = [theirs = other_datum(), file = file_,
+                          remedy = remedy_for_crest()](std::span<const Finding>) {
+        if (theirs.empty()) return;
+        refuse(file.path,
+               "its heights count from {}, and the terrain's are not known to. {} If both have one "
+               "datum all the same, state the lines' map alone, as in {}",
+               theirs, remedy, file.stating(R"(crs = "EPSG:CODE")"));
+      };
+      requirements.push_back({{search}, check});
     }
     return lines;
   }
 
  private:
   bool gives_crests() const { return field_ || !section_.has("crest"); }
+
+  // Of the points' heights, if the file names one that is not the terrain's. GDAL calls the heights
+  // of any GeoJSON ellipsoidal, whatever its author meant.
+  std::string other_datum() const {
+    if (section_.has("crest") || !file_.crs.empty()) return "";
+    const auto datum_of = [](const OGRSpatialReference& crs) -> std::string {
+      if (const char* name = crs.IsVertical() ? crs.GetAttrValue("VERT_DATUM") : nullptr)
+        return name;
+      return !crs.IsEmpty() && crs.GetAxesCount() == 3 ? kEllipsoid : "";
+    };
+    const std::string theirs = datum_of(crs_);
+    const std::string ours = datum_of(terrain_.raster().band().crs);
+    const bool is_geojson = std::string_view(dataset_->GetDriverName()).starts_with("GeoJSON");
+    const bool is_said = theirs == kEllipsoid ? !is_geojson : !ours.empty();
+    return is_said && theirs != ours ? theirs : "";
+  }
 
   // 0.4.0 took a number for metres, and a table's rows as GDAL finds them.
   void note_misreadings() const {

@@ -192,6 +192,42 @@ def test_a_rating_sets_the_level(lab, flow, level):
     )
 
 
+def beside_a_polder(polder, **outflow):
+    """A bank that no flood tops parts a river of 50 m from land of 100 m."""
+    grid = Grid(30, 17, 10)
+    across = np.select([grid.y < 50, grid.y < 70], [120, 125], polder)
+    return grid, dict(
+        terrain=across + 1e-4 * (grid.width - grid.x),
+        manning=0.03,
+        duration=8000,
+        inflow=[dict(box=[0, 0, 10, 50], discharge=40)],
+        outflow=[dict(EAST, rating=RATING, **outflow)],
+    )
+
+
+@pytest.mark.parametrize("polder", [118, 120, 121])
+def test_a_rating_is_not_shared_with_dry_land_behind_a_bank(lab, polder):
+    grid, scenario = beside_a_polder(polder)
+    assert "box = [290, 0, 300, 50]" in lab.refusal(grid, **scenario)
+    scenario["outflow"] = [EAST, dict(EAST, rating=RATING, box=[290, 0, 300, 50])]
+    level = (scenario["terrain"] + lab.run(grid, **scenario).depth)[-3, -1]
+    assert level == pytest.approx(121.5, abs=0.02)
+
+
+def test_a_braided_river_shares_its_rating(lab):
+    grid, scenario = beside_a_polder(120, braided=True)
+    scenario["terrain"][:, :10] = 120.03
+    levels = (scenario["terrain"] + lab.run(grid, **scenario).depth)[[3, -3], -1]
+    assert levels == pytest.approx(121.5, abs=0.02)
+
+
+def test_a_rough_bed_and_a_high_hollow_are_one_channel(lab):
+    grid, scenario = beside_a_polder(122.8)
+    scenario["terrain"] += noise(scenario["terrain"], 0.1)
+    level = (scenario["terrain"] + lab.run(grid, **scenario).depth)[-5:, -1].mean()
+    assert level == pytest.approx(121.5, abs=0.05)
+
+
 def rated(lab, text):
     grid = Grid(10, 4, 10)
     (lab.folder / "rating.csv").write_text(text)

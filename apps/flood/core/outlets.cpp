@@ -44,4 +44,11 @@ std::vector<Outlet> find_outlets(const Problem& problem, const Window& cells) {
   return outlets;
 }
 
+std::vector<Outlet> outlets_of(const Problem& problem, std::size_t outflow) {
+  std::vector<Outlet> outlets =
+      find_outlets(problem, problem.outflows[outflow].cells(problem.grid()));
+  std::erase_if(outlets, [&](const Outlet& outlet) { return outlet.outflow != outflow; });
+  return outlets;
+}
+
 }  // namespace flood

@@ -18,4 +18,7 @@ struct Outlet {
 // Those of these cells, row by row. It reads only the ground near outflows. Throws InputError.
 std::vector<Outlet> find_outlets(const Problem& problem, const Window& cells);
 
+// All that one outflow has.
+std::vector<Outlet> outlets_of(const Problem& problem, std::size_t outflow);
+
 }  // namespace flood

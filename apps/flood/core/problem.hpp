@@ -95,6 +95,7 @@ struct Outflow {
   std::optional<Series> rating;  // m3/s in all, with levels on the bed's datum for its times
 
   bool is_spillway = false;  // water is meant to rise behind walls before it leaves
+  bool is_braided = false;   // all its channels carry a rating's river, at one level
 
   bool is_whole_edge() const { return edge && !box && !mask; }
   Window cells(const Window& grid) const {

@@ -11,9 +11,7 @@ namespace flood {
 
 Rating::Rating(const Problem& problem, std::size_t outflow)
     : discharges_(problem.outflows[outflow].rating.value_or(Series::constant(0))) {
-  std::vector<Outlet> outlets =
-      find_outlets(problem, problem.outflows[outflow].cells(problem.grid()));
-  std::erase_if(outlets, [&](const Outlet& outlet) { return outlet.outflow != outflow; });
+  const std::vector<Outlet> outlets = outlets_of(problem, outflow);
 
   // Close together near the bed, where the conveyance grows fastest.
   constexpr int kLevels = 512;

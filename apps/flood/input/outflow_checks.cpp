@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/river_slopes.hpp"
+#include "input/rated_channels.hpp"
 #include "input/refuse.hpp"
 #include "input/river_ends.hpp"
 #include "input/watercourse.hpp"
@@ -19,6 +20,14 @@ std::string position(const Scenario& scenario, const Finding& cell) {
   return fmt::format("x = {:.10g}, y = {:.10g}",
                      scenario.placement.x(static_cast<double>(cell.column) + 0.5),
                      scenario.placement.y(static_cast<double>(cell.row) + 0.5));
+}
+
+std::string box_around(const Scenario& scenario, const Window& cells) {
+  const Placement& map = scenario.placement;
+  return fmt::format(
+      "box = [{:.10g}, {:.10g}, {:.10g}, {:.10g}]", map.x(static_cast<double>(cells.left)),
+      map.y(static_cast<double>(cells.bottom)), map.x(static_cast<double>(cells.right)),
+      map.y(static_cast<double>(cells.top)));
 }
 
 Finding lowest_outlet(const Problem& problem, const Window& cells, std::size_t outflow) {
@@ -43,6 +52,21 @@ void check_rating(const Scenario& scenario, const Series& rating, const Finding&
       "depths or a gauge's readings. Begin with a low flow, of under half the greatest.",
       rating.times.front() + scenario.datum, rating.times.back() + scenario.datum,
       lowest.value + scenario.datum, position(scenario, lowest));
+}
+
+void check_one_channel(const Scenario& scenario, std::size_t number, const std::string& place) {
+  const Problem& problem = scenario.problem;
+  const auto parted =
+      find_parted_river(outlets_of(problem, number), *problem.outflows[number].rating);
+  if (!parted) return;
+  refuse(
+      place,
+      "at a level of {:.6g} m, a bank parts this outflow's {} from its {}. If the river is the "
+      "first, it would get only {:.0f}% of the rating's discharge. Give the rating the box of "
+      "its own river, and the rest an earlier outflow with no rating. If the river flows on both "
+      "sides at one level, add this line to the outflow: braided = true",
+      parted->level + scenario.datum, box_around(scenario, parted->channel),
+      box_around(scenario, parted->beyond), 100 * parted->share);
 }
 
 std::string describe_slope(const Scenario& scenario, const Finding& lowest,
@@ -77,6 +101,12 @@ Requirement usable(const Shared& scenario, std::size_t number, const std::string
         }
         if (rating) check_rating(*scenario, *rating, lowest[0], place);
       }};
+  if (outflow.rating && !outflow.is_braided) {
+    requirement.check = [=, check = requirement.check](std::span<const Finding> lowest) {
+      check(lowest);
+      check_one_channel(*scenario, number, place);
+    };
+  }
   if (!outflow.slope && !outflow.rating) {
     requirement.remark = [=](std::span<const Finding> lowest) {
       return describe_slope(*scenario, lowest[0], place);
@@ -88,20 +118,17 @@ Requirement usable(const Shared& scenario, std::size_t number, const std::string
 void check_rise(const Scenario& scenario, const Finding& valley, double rise,
                 const std::string& place) {
   if (rise <= kHarmlessRise) return;
-  const Placement& map = scenario.placement;
-  constexpr double kHalfBox = 5;  // cells
-  const auto row = static_cast<double>(valley.row);
-  const auto column = static_cast<double>(valley.column);
+  constexpr Index kHalfBox = 5;  // cells
+  const Window cell{valley.row, valley.column, valley.row + 1, valley.column + 1};
   refuse(place,
          "a valley on the terrain's rim, at {}, ends at NODATA or a closed edge, which is a wall. "
          "Water {} leave by this outflow or any other. If a river leaves there, give it an outflow "
-         "that spans the valley, such as box = [{:.10g}, {:.10g}, {:.10g}, {:.10g}]. If the wall "
+         "that spans the valley, such as {}. If the wall "
          "is meant, add this line to the outflow: spillway = true",
          position(scenario, valley),
          rise < kWall ? fmt::format("would rise there by {:.3g} m before it could", rise)
                       : "that gathers there could never",
-         map.x(column - kHalfBox), map.y(row + kHalfBox + 1), map.x(column + kHalfBox + 1),
-         map.y(row - kHalfBox));
+         box_around(scenario, cell.grown(kHalfBox)));
 }
 
 Requirement no_dammed_river(const Shared& scenario, const std::string& place) {

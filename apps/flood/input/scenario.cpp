@@ -158,7 +158,7 @@ class Reader {
          {"edge", "mask", "level", "point", "open", "reference_pressure", "factor", "offset",
           "name"},
          [&](const Section& section) { problem_.levels.push_back(level(section)); });
-    each("outflow", {"edge", "box", "mask", "slope", "rating", "spillway", "name"},
+    each("outflow", {"edge", "box", "mask", "slope", "rating", "braided", "spillway", "name"},
          [&](const Section& section) {
            problem_.outflows.push_back(outflow(section));
            outflow_places_.push_back(section.place());
@@ -381,6 +381,7 @@ class Reader {
       if (!outflow.edge && !outflow.box)
         refuse(section.place("rating"), "with a rating, also give a box around the mask's cells");
       outflow.rating = rating(section.path("rating"));
+      outflow.is_braided = section.flag("braided", false);
     }
     return outflow;
   }

@@ -2,6 +2,7 @@
 // made of.
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 
@@ -27,9 +28,13 @@ std::optional<std::string> saved_blob(Worker& worker);
 // Ends every keep of that variable, where Worker::release ends one.
 void release_wholly(Worker& worker, const void* variable);
 
-// For a language that hands an array over element by element.
-void keep_piece(Worker& worker, std::span<std::byte> element);
+// For a language that hands an array over element by element. One that follows the last joins its
+// piece. The result is that piece's companion, null at first, which lives while the piece is kept.
+std::shared_ptr<void>& keep_piece(Worker& worker, std::span<std::byte> element);
 void release_piece(Worker& worker, std::span<std::byte> element);
+void release_pieces_of(Worker& worker, const void* companion);
+
+std::size_t open_loops(Worker& worker);
 
 // For a language that cannot tell a call's line: the program's code that opens the next loop.
 void note_opener(Worker& worker, const void* code);

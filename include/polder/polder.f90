@@ -249,6 +249,18 @@ module polder
     subroutine polder_keep_int32_3(variable)
       integer(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_keep_int32_4(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_int32_5(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_int32_6(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_int32_7(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_keep_int64_1(variable)
       integer(8), allocatable, target :: variable(:)
     end subroutine
@@ -257,6 +269,18 @@ module polder
     end subroutine
     subroutine polder_keep_int64_3(variable)
       integer(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_int64_4(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_int64_5(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_int64_6(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_int64_7(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
     subroutine polder_keep_real32_1(variable)
       real(4), allocatable, target :: variable(:)
@@ -267,6 +291,18 @@ module polder
     subroutine polder_keep_real32_3(variable)
       real(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_keep_real32_4(variable)
+      real(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_real32_5(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_real32_6(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_real32_7(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_keep_real64_1(variable)
       real(8), allocatable, target :: variable(:)
     end subroutine
@@ -275,6 +311,18 @@ module polder
     end subroutine
     subroutine polder_keep_real64_3(variable)
       real(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_real64_4(variable)
+      real(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_real64_5(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_real64_6(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_real64_7(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
     subroutine polder_keep_complex32_1(variable)
       complex(4), allocatable, target :: variable(:)
@@ -285,6 +333,18 @@ module polder
     subroutine polder_keep_complex32_3(variable)
       complex(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_keep_complex32_4(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex32_5(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex32_6(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex32_7(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_keep_complex64_1(variable)
       complex(8), allocatable, target :: variable(:)
     end subroutine
@@ -294,6 +354,18 @@ module polder
     subroutine polder_keep_complex64_3(variable)
       complex(8), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_keep_complex64_4(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex64_5(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex64_6(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_complex64_7(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_keep_logical32_1(variable)
       logical(4), allocatable, target :: variable(:)
     end subroutine
@@ -302,6 +374,18 @@ module polder
     end subroutine
     subroutine polder_keep_logical32_3(variable)
       logical(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_keep_logical32_4(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_keep_logical32_5(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_logical32_6(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_keep_logical32_7(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
   end interface
 
@@ -319,6 +403,18 @@ module polder
     subroutine polder_release_int32_3(variable)
       integer(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_release_int32_4(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_int32_5(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_int32_6(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_int32_7(variable)
+      integer(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_release_int64_1(variable)
       integer(8), allocatable, target :: variable(:)
     end subroutine
@@ -327,6 +423,18 @@ module polder
     end subroutine
     subroutine polder_release_int64_3(variable)
       integer(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_int64_4(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_int64_5(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_int64_6(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_int64_7(variable)
+      integer(8), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
     subroutine polder_release_real32_1(variable)
       real(4), allocatable, target :: variable(:)
@@ -337,6 +445,18 @@ module polder
     subroutine polder_release_real32_3(variable)
       real(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_release_real32_4(variable)
+      real(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_real32_5(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_real32_6(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_real32_7(variable)
+      real(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_release_real64_1(variable)
       real(8), allocatable, target :: variable(:)
     end subroutine
@@ -345,6 +465,18 @@ module polder
     end subroutine
     subroutine polder_release_real64_3(variable)
       real(8), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_real64_4(variable)
+      real(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_real64_5(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_real64_6(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_real64_7(variable)
+      real(8), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
     subroutine polder_release_complex32_1(variable)
       complex(4), allocatable, target :: variable(:)
@@ -355,6 +487,18 @@ module polder
     subroutine polder_release_complex32_3(variable)
       complex(4), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_release_complex32_4(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_complex32_5(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_complex32_6(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_complex32_7(variable)
+      complex(4), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_release_complex64_1(variable)
       complex(8), allocatable, target :: variable(:)
     end subroutine
@@ -364,6 +508,18 @@ module polder
     subroutine polder_release_complex64_3(variable)
       complex(8), allocatable, target :: variable(:, :, :)
     end subroutine
+    subroutine polder_release_complex64_4(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_complex64_5(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_complex64_6(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_complex64_7(variable)
+      complex(8), allocatable, target :: variable(:, :, :, :, :, :, :)
+    end subroutine
     subroutine polder_release_logical32_1(variable)
       logical(4), allocatable, target :: variable(:)
     end subroutine
@@ -372,6 +528,18 @@ module polder
     end subroutine
     subroutine polder_release_logical32_3(variable)
       logical(4), allocatable, target :: variable(:, :, :)
+    end subroutine
+    subroutine polder_release_logical32_4(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :)
+    end subroutine
+    subroutine polder_release_logical32_5(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :)
+    end subroutine
+    subroutine polder_release_logical32_6(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :, :)
+    end subroutine
+    subroutine polder_release_logical32_7(variable)
+      logical(4), allocatable, target :: variable(:, :, :, :, :, :, :)
     end subroutine
   end interface
 

@@ -4,6 +4,7 @@
 
 #include "c/binding.hpp"
 #include "fortran/argument.hpp"
+#include "fortran/keeping.hpp"
 #include "fortran/native.hpp"
 #include "polder/binding.hpp"
 
@@ -115,12 +116,16 @@ int polder_f_owner(const FortranArray& of, Any at) {
 
 FortranStep polder_f_loop(Any count, const int* level) {
   const std::int64_t supersteps = count != nullptr ? points_in(count, 1)[0] : POLDER_UNTIL_BREAK;
+  polder::fortran::look_before_loop();
   polder::core::note_opener(polder::c::job().untyped(), __builtin_return_address(0));
   return {polder_open_loop(level != nullptr ? *level : 0, supersteps, "Fortran", 0)};
 }
 
 bool polder_f_next(FortranStep& loop) {
-  if (loop.has_begun != 0 && loop.step.id != 0) polder_next(&loop.step);
+  if (loop.has_begun != 0 && loop.step.id != 0) {
+    polder::fortran::look_before_boundary();
+    polder_next(&loop.step);
+  }
   loop.has_begun = 1;
   return loop.step.id != 0;
 }

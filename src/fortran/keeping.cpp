@@ -1,99 +1,123 @@
 // polder_keep and polder_release. Through bind(c), an allocatable arrives only as a copy of its
 // descriptor, so these take gfortran's own forms.
-#include <algorithm>
-#include <cstdlib>
+#include "fortran/keeping.hpp"
+
 #include <memory>
-#include <utility>
 
 #include "c/binding.hpp"
-#include "fortran/native.hpp"
-#include "model/bytes.hpp"
-#include "model/operations.hpp"
+#include "fortran/allocatable.hpp"
+#include "fortran/fixed_cells.hpp"
 #include "polder/binding.hpp"
 
 namespace polder::fortran {
-
 namespace {
 
-using Dimension = Descriptor::Dimension;
+core::Worker& worker() { return c::job().untyped(); }
 
-// Its value is its cells alone while it has the bounds that it was kept with, as in saves of 0.4.0.
-// Otherwise the value has another size, and begins with the number of dimensions and with those.
-class Allocatable {
+// The worker holds each for as long as its keep lasts.
+template <class T>
+class Keeps {
  public:
-  Allocatable(Descriptor& array, Descriptor::Type type)
-      : array_(array), type_(type), at_first_(dimensions().begin(), dimensions().end()) {}
-
-  std::size_t bytes_at_first() const { return bytes_for(at_first_); }
-
-  core::Bytes read() {
-    const core::Bytes cells(array_.data, bytes_for(dimensions()));
-    if (std::ranges::equal(dimensions(), at_first_)) return cells;
-    value_.assign(1, static_cast<char>(dimensions().size()));
-    value_.append(chars_in(std::as_bytes(dimensions()))).append(chars_in(cells));
-    if (value_.size() == bytes_at_first()) value_ += ' ';
-    return bytes_in(value_);
+  void add(const std::shared_ptr<T>& kept) {
+    std::erase_if(all_, [](const Keep& one) { return one.kept.expired(); });
+    all_.push_back({kept, core::open_loops(worker())});
   }
 
-  void write(core::Bytes value) {
-    std::vector<Dimension> wanted = at_first_;
-    if (value.size() != bytes_at_first()) {
-      wanted.resize(std::to_integer<std::size_t>(value[0]));
-      const std::span room = std::as_writable_bytes(std::span(wanted));
-      std::ranges::copy(value.subspan(1, room.size()), room.begin());
-      value = value.subspan(1 + room.size());
+  // `is_own`: the innermost superstep has made the keep, or it is outside all loops like the call.
+  void for_each(const auto& visit) const {
+    const std::size_t depth = all_.empty() ? 0 : core::open_loops(worker());
+    for (const Keep& one : all_) {
+      if (const std::shared_ptr<T> kept = one.kept.lock()) visit(*kept, one.depth == depth);
     }
-    allocate(wanted);
-    std::ranges::copy(value.first(bytes_for(wanted)), array_.data);
   }
 
  private:
-  // None unless it is allocated.
-  std::span<Dimension> dimensions() const {
-    return {reinterpret_cast<Dimension*>(&array_ + 1), array_.data != nullptr ? type_.rank : 0U};
-  }
-
-  std::size_t bytes_for(std::span<const Dimension> all) const {
-    std::size_t bytes = all.empty() ? 0 : type_.element_bytes;
-    for (const Dimension& one : all) bytes *= std::max(one.upper - one.lower + 1, {});
-    return bytes;
-  }
-
-  // It stays in its place if it can, for the sake of pointers.
-  void allocate(std::span<const Dimension> wanted) {
-    if (bytes_for(wanted) != bytes_for(dimensions()) || wanted.size() != dimensions().size()) {
-      std::free(std::exchange(array_.data, nullptr));
-      if (wanted.empty()) return;
-      array_.data = static_cast<std::byte*>(std::malloc(bytes_for(wanted) + 1));
-      if (array_.data == nullptr) throw std::bad_alloc();
-    }
-    array_ = {array_.data, 0, type_, type_.element_bytes};
-    std::ranges::copy(wanted, dimensions().begin());
-    for (const Dimension& one : wanted) array_.offset -= one.lower * one.stride;
-  }
-
-  Descriptor& array_;
-  Descriptor::Type type_;
-  std::vector<Dimension> at_first_;
-  std::string value_;
+  struct Keep {
+    std::weak_ptr<T> kept;
+    std::size_t depth = 0;
+  };
+  std::vector<Keep> all_;
 };
+
+Keeps<Allocatable> allocatables;
+Keeps<FixedCells> fixed_cells;
 
 void keep(Descriptor& array, Descriptor::Type type) {
   const auto kept = std::make_shared<Allocatable>(array, type);
-  c::job().untyped().keep({.address = &array,
-                           .unit_bytes = kept->bytes_at_first(),
-                           .can_grow = true,
-                           .read = [kept] { return kept->read(); },
-                           .write = [kept](core::Bytes value) { kept->write(value); }});
+  worker().keep({.address = &array,
+                 .unit_bytes = kept->bytes_at_first(),
+                 .can_grow = true,
+                 .read = [kept] { return kept->read(); },
+                 .write = [kept](core::Bytes value) { kept->write(value); }});
+  allocatables.add(kept);
+}
+
+void keep(const Element& element) {
+  if (element.bytes().empty()) return;
+  std::shared_ptr<void>& companion = core::keep_piece(worker(), element.bytes());
+  if (companion) return static_cast<FixedCells*>(companion.get())->add(element);
+  const auto cells = std::make_shared<FixedCells>(element);
+  companion = cells;
+  const FixedCells* replaced = nullptr;
+  bool is_known = false;
+  fixed_cells.for_each([&](const FixedCells& older, bool is_own) {
+    is_known = is_known || older.is_same_as(*cells);
+    if (is_own && replaced == nullptr && older.is_replaced_by(*cells)) replaced = &older;
+  });
+  if (replaced != nullptr && !is_known) core::release_pieces_of(worker(), replaced);
+  fixed_cells.add(cells);
 }
 
 // A procedure may have kept it as a plain array.
 void release(Descriptor& array, Descriptor::Type type) {
-  core::release_wholly(c::job().untyped(), &array);
-  core::release_piece(c::job().untyped(), {array.data, Allocatable(array, type).bytes_at_first()});
+  core::release_wholly(worker(), &array);
+  core::release_piece(worker(), {array.data, Allocatable(array, type).bytes_at_first()});
+  allocatables.for_each([&](Allocatable& other, bool /*is_own*/) {
+    if (other.strays() == array.data) other.forget_strays();
+  });
+}
+
+void require_in_place(const FixedCells& cells) {
+  if (!cells.has_moved()) return;
+  polder_fail(
+      "a variable that was named in polder_keep has been deallocated, reallocated or moved, and a "
+      "rollback could not bring it back. Only allocatable arrays of numbers or logicals may be. "
+      "Allocate it once at its largest size, and copy in place of move_alloc. If it is no longer "
+      "needed, call polder_release first");
+}
+
+void require_strays_in_place(Allocatable& array) {
+  if (array.strays() == nullptr) return;
+  allocatables.for_each([&](const Allocatable& other, bool /*is_own*/) {
+    if (other.data() == array.strays()) array.forget_strays();
+  });
+  if (!array.are_strays_freed()) return;
+  polder_fail(
+      "move_alloc has handed the cells of a kept array to a name that is not kept, and a loop has "
+      "deallocated or reallocated that. Call polder_keep on the new name");
 }
 
 }  // namespace
+
+void look_before_loop() {
+  fixed_cells.for_each([](FixedCells& cells, bool is_own) {
+    if (is_own) cells.find_names();
+    require_in_place(cells);
+  });
+  allocatables.for_each([](Allocatable& array, bool is_own) {
+    if (is_own) array.find_strays();
+    require_strays_in_place(array);
+  });
+}
+
+void look_before_boundary() {
+  fixed_cells.for_each([](const FixedCells& cells, bool is_own) {
+    if (!is_own) require_in_place(cells);
+  });
+  allocatables.for_each([](Allocatable& array, bool is_own) {
+    if (!is_own) require_strays_in_place(array);
+  });
+}
 
 #define POLDER_OF_RANK(name, family, bytes, rank)             \
   void polder_keep_##name##_##rank##_(Descriptor& array) {    \
@@ -106,7 +130,11 @@ void release(Descriptor& array, Descriptor::Type type) {
 #define POLDER_ALLOCATABLES(name, family, bytes) \
   POLDER_OF_RANK(name, family, bytes, 1)         \
   POLDER_OF_RANK(name, family, bytes, 2)         \
-  POLDER_OF_RANK(name, family, bytes, 3)
+  POLDER_OF_RANK(name, family, bytes, 3)         \
+  POLDER_OF_RANK(name, family, bytes, 4)         \
+  POLDER_OF_RANK(name, family, bytes, 5)         \
+  POLDER_OF_RANK(name, family, bytes, 6)         \
+  POLDER_OF_RANK(name, family, bytes, 7)
 
 extern "C" {
 
@@ -116,11 +144,11 @@ void polder_keep_element_(const Element& element) {
         "polder_keep cannot find the parts of a type that has allocatable components or a final "
         "procedure. Keep each component by itself, as in polder_keep(basin%level)");
   }
-  core::keep_piece(c::job().untyped(), element.bytes());
+  keep(element);
 }
 
 void polder_release_element_(const Element& element) {
-  core::release_piece(c::job().untyped(), element.bytes());
+  core::release_piece(worker(), element.bytes());
 }
 
 POLDER_ALLOCATABLES(int32, kInteger, 4)

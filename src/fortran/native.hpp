@@ -27,7 +27,7 @@ struct Element {
 
 // An allocatable array. Its dimensions follow.
 struct Descriptor {
-  enum Family : std::int8_t { kInteger = 1, kLogical, kReal, kComplex };
+  enum Family : std::int8_t { kInteger = 1, kLogical, kReal, kComplex, kDerived, kCharacter };
 
   struct Type {
     std::size_t element_bytes;

@@ -451,9 +451,17 @@ void polder::core::release_wholly(Worker& worker, const void* variable) {
   dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_wholly(variable);
 }
 
-void polder::core::keep_piece(Worker& worker, std::span<std::byte> element) {
+std::shared_ptr<void>& polder::core::keep_piece(Worker& worker, std::span<std::byte> element) {
   auto& self = dynamic_cast<worker::Worker&>(worker);
-  self.running([&] { self.supersteps_.variables().add_piece(element); });
+  return *self.running([&] { return &self.supersteps_.variables().add_piece(element); });
+}
+
+void polder::core::release_pieces_of(Worker& worker, const void* companion) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_pieces_of(companion);
+}
+
+std::size_t polder::core::open_loops(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).supersteps_.variables().depth();
 }
 
 void polder::core::release_piece(Worker& worker, std::span<std::byte> element) {

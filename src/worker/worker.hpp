@@ -127,7 +127,9 @@ class Worker : public core::Worker {
   friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
   friend std::optional<std::string> core::saved_blob(core::Worker& worker);
   friend void core::release_wholly(core::Worker& worker, const void* variable);
-  friend void core::keep_piece(core::Worker& worker, std::span<std::byte> element);
+  friend std::shared_ptr<void>& core::keep_piece(core::Worker&, std::span<std::byte> element);
+  friend void core::release_pieces_of(core::Worker& worker, const void* companion);
+  friend std::size_t core::open_loops(core::Worker& worker);
   friend void core::release_piece(core::Worker& worker, std::span<std::byte> element);
   friend void core::note_opener(core::Worker& worker, const void* code);
   friend bool core::is_on_way_back_in(core::Worker& worker);

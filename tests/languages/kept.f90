@@ -35,9 +35,9 @@ program kept
   call polder_keep(wet)
   call polder_keep(basin%level)
   call polder_keep(basin%days)
+  call polder_keep(cloud)
   if (what == 'type') call polder_keep(basin)
   if (what == 'section') call polder_keep(wide(::2))
-  if (what == 'cloud') call polder_keep(cloud)
   made = [0]
   if (what == 'moved') call polder_keep(made)
   call move_alloc(made, moved)
@@ -54,7 +54,6 @@ program kept
     basin%level = series
     particles%x = particles%x + [1, 2, 3]
     name = name(2:)//name(1:1)
-    if (what == 'cloud') cloud = [cloud, particle()]
     write (line, '(*(g0,1x))') nint(old), counts, particles, name, nint(basin%level), size(cloud)
     if (allocated(wet)) write (line(len_trim(line) + 1:), *) lbound(wet, 1), count(wet(:, 2, :))
     moved = moved + 1

@@ -11,11 +11,11 @@ from mpi_programs import CALM, through_faults
 pytestmark = pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build of the library")
 
 
-def build(folder, source):
+def build(folder, source, *options):
     sources = [ROOT / "include/polder/polder.f90", ROOT / source]
     library = [f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lpolder"]
     done = run(
-        "gfortran", "-O2", "-fcheck=all", "-J", folder, *sources, *library, "-o", folder / "a"
+        "gfortran", "-O2", "-fcheck=all", *options, "-J", folder, *sources, *library, "-o", folder / "a"
     )
     assert done.status == 0, done.stderr
     return folder / "a"
@@ -98,14 +98,39 @@ def test_what_cannot_be_kept_is_refused_at_once(kept, what, remedy):
     assert (result.status, result.stdout) == (1, "") and remedy in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="no procedure takes an allocatable of any derived type")
-def test_a_growing_array_of_a_derived_type_is_kept_or_refused(kept):
-    assert run(kept, "cloud").status == 1 or check(kept, "cloud").status == 0
+def test_cells_that_move_to_a_name_that_is_not_kept_are_kept(kept):
+    assert check(kept, "moved").status == 0
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells move_alloc from deallocate")
-def test_cells_that_move_to_a_name_that_is_not_kept_are_kept_or_refused(kept):
-    assert run(kept, "moved").status == 1 or check(kept, "moved").status == 0
+@pytest.fixture(scope="module")
+def moving(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("moving"), "tests/languages/moving.f90", "-fopenmp")
+
+
+@pytest.mark.parametrize(
+    "what",
+    ["grown", "shrunk", "swapped", "replaced", "by a thread", "local", "text", "scalar"]
+    + ["between loops", "another is kept", "strays grown", "both anew"],
+)
+def test_a_move_that_no_rollback_could_repeat_fails_a_calm_run(moving, what):
+    result = run(moving, what)
+    assert result.status == 1 and "polder_keep" in result.stderr, result
+
+
+@pytest.mark.parametrize(
+    "what",
+    ["same size", "same place", "kept again", "released", "swapped between loops", "pointed at"]
+    + ["four dimensions", "strays beside own", "strays come back", "scratch", "also as cells"],
+)
+def test_a_harmless_move_comes_through_rollbacks(moving, what):
+    result = check(moving, what)
+    assert result.status == 0, result
+
+
+@pytest.mark.xfail(strict=True, reason="no call of Polder and no free shows these")
+@pytest.mark.parametrize("what", ["empty at first", "locals swapped"])
+def test_an_unseen_move_is_kept_or_refused(moving, what):
+    assert run(moving, what).status == 1 or check(moving, what).status == 0
 
 
 def test_check_finds_a_variable_that_is_lost_between_two_loops(tmp_path):
@@ -123,7 +148,6 @@ def test_a_job_that_0_4_0_stopped_resumes_with_this_module(start_job, tmp_path):
     assert [each["superstep"] for each in job.events() if each["kind"] == "plan"] == [317]
 
 
-@pytest.mark.xfail(strict=True, reason="its name and its cells now count as two variables")
 def test_a_save_of_0_4_0_fits_an_allocatable_that_is_also_kept_as_cells(start_job, tmp_path):
     """In 0.4.0 the second keep replaced the first, so the save is the same."""
     directory = shutil.copytree(ROOT / "tests/languages/fortran-0.4.0", tmp_path / "job")

@@ -60,13 +60,12 @@ void KeptVariables::remove_wholly(const void* address) {
   while (find_last(address) != kept_.end()) erase(find_last(address));
 }
 
-void KeptVariables::add_piece(Piece piece) {
-  if (piece.empty()) return;
+std::shared_ptr<void>& KeptVariables::add_piece(Piece piece) {
   cut_out(piece, depth());
   if (!kept_.empty() && kept_.back().depth == depth()) {
     if (Piece& last = kept_.back().piece; std::to_address(last.end()) == piece.data()) {
       last = {last.data(), last.size() + piece.size()};
-      return;
+      return kept_.back().companion;
     }
   }
   if (kept_.size() >= kMostPieces) {
@@ -76,6 +75,11 @@ void KeptVariables::add_piece(Piece piece) {
   }
   kept_.push_back({{}, piece, depth(), Lifetime(piece.data())});
   checked_.clear();
+  return kept_.back().companion;
+}
+
+void KeptVariables::remove_pieces_of(const void* companion) {
+  std::erase_if(kept_, [&](const Kept& one) { return one.companion.get() == companion; });
 }
 
 void KeptVariables::cut_out(Piece gone, std::size_t least_depth) {
@@ -90,7 +94,7 @@ void KeptVariables::cut_out(Piece gone, std::size_t least_depth) {
     if (one->piece.empty()) {
       kept_.erase(one);
     } else if (to < end && whole.data() < from) {
-      kept_.insert(one, {{}, {whole.data(), from}, one->depth, one->lifetime});
+      kept_.insert(one, {{}, {whole.data(), from}, one->depth, one->lifetime, one->companion});
     }
   }
 }
@@ -177,30 +181,48 @@ void KeptVariables::replay(Moment moment) {
 }
 
 void KeptVariables::write_all(Bytes record) {
-  for (auto one = kept_.begin(); one != kept_.end(); ++one) {
-    if (!one->piece.empty()) {
-      one = write_pieces(one, record);
-    } else if (!one->is_hidden) {
-      const core::Variable& variable = one->variable;
-      if (record.empty()) refuse_save();
-      const auto [unit_bytes, value] = take_kept_value(record);
-      if (unit_bytes != variable.unit_bytes || (value.size() != unit_bytes && !variable.can_grow))
-        refuse_save();
-      variable.write(value);
-    }
+  std::vector<const Kept*> targets;
+  for (const Kept& one : kept_) {
+    if (!one.is_hidden) targets.push_back(&one);
   }
-  if (!record.empty()) refuse_save();
+  if (write_if_fitting(record, targets)) return;
+  // 0.4.0 knew a Fortran allocatable by its cells, and so had only the last keep of those.
+  std::vector<const Kept*> of_0_4;
+  std::set<const std::byte*> cells;
+  for (const Kept* one : targets | std::views::reverse) {
+    const Bytes value = one->piece.empty() ? one->variable.read() : one->piece;
+    if (value.empty() || cells.insert(value.data()).second) of_0_4.push_back(one);
+  }
+  std::ranges::reverse(of_0_4);
+  if (!write_if_fitting(record, of_0_4)) refuse_save();
 }
 
-// 0.4.0 saved a value for each of their variables.
-KeptVariables::Place KeptVariables::write_pieces(Place first, Bytes& record) {
-  const std::size_t wanted = bytes_of_pieces(first);
-  std::string bytes;
-  while (bytes.size() < wanted && !record.empty()) bytes += chars_in(take_kept_value(record).bytes);
-  if (bytes.size() != wanted) refuse_save();
-  for (Bytes rest = bytes_in(bytes); !rest.empty(); rest = rest.subspan(first++->piece.size()))
-    std::ranges::copy(rest.first(first->piece.size()), first->piece.begin());
-  return std::prev(first);
+// 0.4.0 saved a value for each variable among pieces in a row.
+bool KeptVariables::write_if_fitting(Bytes record, const std::vector<const Kept*>& targets) {
+  std::vector<std::pair<const core::Variable*, Bytes>> values;
+  std::string of_pieces;
+  std::size_t wanted = 0;
+  for (const Kept* one : targets) {
+    wanted += one->piece.size();
+    while (of_pieces.size() < wanted && !record.empty())
+      of_pieces += chars_in(take_kept_value(record).bytes);
+    if (!one->piece.empty()) continue;
+    if (of_pieces.size() != wanted || record.empty()) return false;
+    const core::Variable& variable = one->variable;
+    const auto [unit_bytes, value] = take_kept_value(record);
+    if (unit_bytes != variable.unit_bytes || (value.size() != unit_bytes && !variable.can_grow))
+      return false;
+    values.emplace_back(&variable, value);
+  }
+  if (of_pieces.size() != wanted || !record.empty()) return false;
+  // Pieces first: one may be the cells of an allocatable, which a loop has swapped for others.
+  Bytes rest = bytes_in(of_pieces);
+  for (const Kept* one : targets) {
+    std::ranges::copy(rest.first(one->piece.size()), one->piece.begin());
+    rest = rest.subspan(one->piece.size());
+  }
+  for (const auto& [variable, value] : values) variable->write(value);
+  return true;
 }
 
 }  // namespace polder::worker

@@ -3,6 +3,7 @@
 // end of a loop. So the code that runs again sees the values that it saw at first.
 #pragma once
 
+#include <memory>
 #include <set>
 #include <tuple>
 
@@ -25,12 +26,14 @@ class KeptVariables {
 
   // For a language that hands an array over element by element.
   using Piece = std::span<std::byte>;
-  void add_piece(Piece piece);
+  std::shared_ptr<void>& add_piece(Piece piece);  // as core::keep_piece
   void remove_piece(Piece piece) { cut_out(piece, 0); }
+  void remove_pieces_of(const void* companion);
 
   // Those whose function has returned. It looks once for each place that opens a loop.
   void refuse_dead_ones(const void* site, std::uint32_t line);
 
+  std::size_t depth() const { return loops_.frames().size() - 1; }
   void record(Moment moment);
   void replay(Moment moment);
 
@@ -42,8 +45,9 @@ class KeptVariables {
     Piece piece;  // in place of that
     std::size_t depth = 0;
     Lifetime lifetime;
-    std::size_t calls = 1;   // of add() at that depth of loops, that still hold
-    bool is_hidden = false;  // by a later one for the same address
+    std::shared_ptr<void> companion = nullptr;  // of a piece
+    std::size_t calls = 1;                      // of add() at that depth of loops, that still hold
+    bool is_hidden = false;                     // by a later one for the same address
   };
   using Place = std::vector<Kept>::iterator;
 
@@ -53,7 +57,6 @@ class KeptVariables {
     ExitBudget budget;
   };
 
-  std::size_t depth() const { return loops_.frames().size() - 1; }
   Place find_last(const void* address);
   void erase(Place one);
   void cut_out(Piece gone, std::size_t least_depth);
@@ -62,7 +65,7 @@ class KeptVariables {
   EndedLoops& ended_loops();
   void read_all();  // into `record_`
   void write_all(Bytes record);
-  Place write_pieces(Place first, Bytes& record);  // returns the last
+  static bool write_if_fitting(Bytes record, const std::vector<const Kept*>& targets);
 
   LoopStack& loops_;
   std::vector<Kept> kept_;

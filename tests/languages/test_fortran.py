@@ -15,7 +15,16 @@ def build(folder, source, *options):
     sources = [ROOT / "include/polder/polder.f90", ROOT / source]
     library = [f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lpolder"]
     done = run(
-        "gfortran", "-O2", "-fcheck=all", *options, "-J", folder, *sources, *library, "-o", folder / "a"
+        "gfortran",
+        "-O2",
+        "-fcheck=all",
+        *options,
+        "-J",
+        folder,
+        *sources,
+        *library,
+        "-o",
+        folder / "a",
     )
     assert done.status == 0, done.stderr
     return folder / "a"

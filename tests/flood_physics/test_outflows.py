@@ -214,6 +214,14 @@ def test_a_rating_is_not_shared_with_dry_land_behind_a_bank(lab, polder):
     assert level == pytest.approx(121.5, abs=0.02)
 
 
+@pytest.mark.parametrize("points", [[[-5, 50], [305, 50]], [[-5, 40], [305, 52]]])
+def test_a_levee_is_a_bank_too(lab, points):
+    grid, scenario = beside_a_polder(120)
+    scenario["terrain"] = 120 + 1e-4 * (grid.width - grid.x)
+    levee = [dict(points=points, crest=124)]
+    assert "box = [290, 0, 300, 50]" in lab.refusal(grid, **scenario, levee=levee)
+
+
 def test_a_braided_river_shares_its_rating(lab):
     grid, scenario = beside_a_polder(120, braided=True)
     scenario["terrain"][:, :10] = 120.03

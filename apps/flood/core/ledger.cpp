@@ -232,6 +232,13 @@ std::vector<Warning> warnings_in(const Problem& problem, std::span<const Ledger:
   for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
     const std::optional<double> warning_level = problem.gauges[gauge].warning_level;
     if (!warning_level) continue;
+    for (const auto& [then, time, greatest_level, peak_time] : problem.earlier.warnings) {
+      const Gauge& now = problem.gauges[gauge];
+      if (then.row != now.row || then.column != now.column || then.warning_level != warning_level)
+        continue;
+      raise(peak_item(gauge), amount_of(greatest_level, peak_time));
+      raise(warning_item(gauge), amount_of(0, time));
+    }
     for (const Report& report : reports) {
       const GaugeReading& reading = report.gauges[gauge];
       if (!reading.is_wet() || reading.level < *warning_level) continue;

@@ -176,6 +176,14 @@ struct Records {
   bool peak_height = false;
 };
 
+// A row of an earlier run's warnings. The gauge may since have another name or number.
+struct EarlierWarning {
+  Gauge gauge;
+  double time = 0;
+  float greatest_level = 0;
+  double peak_time = 0;
+};
+
 // What an earlier run has left, beside its depth. A field that is not set stands for zeros.
 struct EarlierState {
   Field east;
@@ -190,6 +198,7 @@ struct EarlierState {
   Field time_flooded;
   Field peak_height;
   Totals totals;
+  std::vector<EarlierWarning> warnings;
   std::function<std::vector<NodeRecord>()> nodes = [] { return std::vector<NodeRecord>(); };
 };
 

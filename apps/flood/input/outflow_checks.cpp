@@ -55,9 +55,7 @@ void check_rating(const Scenario& scenario, const Series& rating, const Finding&
 }
 
 void check_one_channel(const Scenario& scenario, std::size_t number, const std::string& place) {
-  const Problem& problem = scenario.problem;
-  const auto parted =
-      find_parted_river(outlets_of(problem, number), *problem.outflows[number].rating);
+  const auto parted = find_parted_river(scenario.problem, number);
   if (!parted) return;
   refuse(
       place,

@@ -152,6 +152,15 @@ Window point_cell(const Section& section, const Terrain& terrain) {
   return cell_under(section.number("x"), section.number("y"), section, terrain);
 }
 
+GridPoint centre_of(const Section& section, const Terrain& terrain) {
+  if (section.has("box")) {
+    const auto [first, last] = box_corners(section, terrain);
+    return {(first.row + last.row) / 2, (first.column + last.column) / 2};
+  }
+  const Placement& map = terrain.placement();
+  return {map.row(section.number("y")), map.column(section.number("x"))};
+}
+
 Window box_cells(const Section& section, const Terrain& terrain) {
   const Window cells = cells_in_box(section, terrain);
   if (!terrain.has_ground(cells)) refuse_wall(section.place());

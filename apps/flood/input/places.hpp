@@ -15,6 +15,9 @@ namespace flood {
 // The cell under `x` and `y`.
 Window point_cell(const Section& section, const Terrain& terrain);
 
+// The place of `x` and `y`, or of the middle of `box`.
+GridPoint centre_of(const Section& section, const Terrain& terrain);
+
 // The place of a key's [x, y], which must be on the terrain.
 GridPoint grid_point(const Section& section, std::string_view key, const Terrain& terrain);
 

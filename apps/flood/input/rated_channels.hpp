@@ -16,6 +16,6 @@ struct PartedRiver {
 };
 
 // None if the river stands near enough to its rating while all ground behind banks is dry.
-std::optional<PartedRiver> find_parted_river(std::span<const Outlet> outlets, const Series& rating);
+std::optional<PartedRiver> find_parted_river(const Problem& problem, std::size_t outflow);
 
 }  // namespace flood

@@ -8,6 +8,7 @@
 
 #include "input/feed_reader.hpp"
 #include "input/grid_stack.hpp"
+#include "input/levee_sides.hpp"
 #include "input/live_file.hpp"
 #include "input/live_rain.hpp"
 #include "input/mistakes.hpp"
@@ -177,6 +178,13 @@ class Reader {
     each("pressure", {"pressure", "factor", "offset", "name"},
          [&](const Section& section) { surge().read_pressure(section); });
     read_structures();
+    if (mistakes_.any()) return;
+    for (const auto& [point, site, move_to] : points_) {
+      if (!is_behind_levee(sites_[site].cells[0], point, problem_)) continue;
+      const Window cell = cell_beside(point, point, problem_).cell();
+      sites_[site].cells = {cell};
+      move_to(cell);
+    }
   }
 
   void read_structures() {
@@ -317,6 +325,11 @@ class Reader {
     attempt([&] {
       inflow = inflow_in(section, terrain());
       sites_.push_back({section.place(), inflow.cells});
+      if (inflow.cells.size() > 1 || inflow.cells[0].size() > 1) return;
+      keep_on_its_side(section, [this, number = problem_.inflows.size()](const Window& cell) {
+        problem_.inflows[number].cells = {cell};
+        problem_.inflows[number].count_ground = nullptr;
+      });
     });
     inflow.discharge = feeds().series(section, kDischarge, Adjustment::of(section));
     return inflow;
@@ -426,12 +439,21 @@ class Reader {
     const std::string name = claim_name(section, "gauge");
     const Window cell = point_cell(section, terrain());
     sites_.push_back({section.place(), {cell}});
+    keep_on_its_side(section, [this, number = problem_.gauges.size()](const Window& other) {
+      problem_.gauges[number].row = other.top;
+      problem_.gauges[number].column = other.left;
+    });
     if (section.has("warning_level")) {
       check_level(section.number("warning_level"), section.place("warning_level"));
       scenario_.warning_levels[problem_.gauges.size()] = section.number("warning_level");
       return {name, cell.top, cell.left, section.number("warning_level") - scenario_.datum};
     }
     return {name, cell.top, cell.left};
+  }
+
+  // For the last site, which is one cell.
+  void keep_on_its_side(const Section& section, std::function<void(const Window&)> move_to) {
+    points_.push_back({centre_of(section, terrain()), sites_.size() - 1, std::move(move_to)});
   }
 
   std::string claim_name(const Section& section, std::string_view kind,
@@ -471,6 +493,13 @@ class Reader {
   Problem& problem_ = scenario_.problem;
   std::optional<FeedReader> feeds_;
   std::optional<SurgeSections> surge_;
+  // Levees are read later, and may then part one from the centre of its cell.
+  struct Point {
+    GridPoint place;
+    std::size_t site;
+    std::function<void(const Window&)> move_to;
+  };
+  std::vector<Point> points_;
   std::vector<Site> sites_;
   std::vector<Requirement> of_structures_;
   std::map<std::string, int> structure_counts_;

@@ -41,6 +41,19 @@ void for_each_total(auto& totals, const auto& visit) {
   visit("infiltration", totals.moved.infiltration);
 }
 
+// Row, column, warning level, time, greatest level and its time. Levels are on the terrain's datum.
+using WarningRow = std::tuple<Index, Index, double, double, double, double>;
+
+std::string describe_warnings(const Scenario& scenario, const Tables& tables) {
+  std::vector<WarningRow> rows;
+  for (const auto& [number, time, greatest_level, peak_time] : tables.warnings) {
+    const Gauge& gauge = scenario.problem.gauges[number];
+    rows.emplace_back(gauge.row, gauge.column, scenario.warning_levels.at(number), time,
+                      greatest_level + scenario.datum, peak_time);
+  }
+  return Json(rows).dump();
+}
+
 std::string name_of(Hazard hazard) {
   return hazard == Hazard::kNone ? "" : hazard == Hazard::kProduct ? "DV" : "UK";
 }
@@ -54,6 +67,7 @@ struct Attributes {
   std::optional<float> arrival_depth;  // 0.3.0 and earlier went by the dry depth
   std::string structures;
   std::string times;
+  std::vector<WarningRow> warnings;
 };
 
 // The names of the times that it has beside the arrival's.
@@ -76,6 +90,7 @@ Attributes read_attributes(const std::filesystem::path& store) {
       attributes.arrival_depth = json.at("arrival_depth").get<float>();
     attributes.structures = json.value("structures", "");
     attributes.times = json.value("record", "");
+    Json::parse(json.value("warnings", "[]")).get_to(attributes.warnings);
     const Json totals = Json::parse(json.at("totals").get<std::string>());
     for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
       volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
@@ -187,6 +202,7 @@ StateTexts describe_state(const Scenario& scenario, const Tables& tables) {
                   {"totals", totals.dump()}};
   if (const std::string names = names_of(scenario.problem.records); !names.empty())
     attributes["record"] = names;
+  if (!tables.warnings.empty()) attributes["warnings"] = describe_warnings(scenario, tables);
   StoreFiles files;
   if (!tables.nodes.empty()) {
     const std::string text = describe_nodes(scenario, tables.nodes);
@@ -276,6 +292,12 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   problem.arrival_depth = kept_depth;
   problem.earlier.greatest_depth = layer("greatest_depth");
   problem.earlier.arrival_time = layer("arrival_time");
+  for (const auto& [row, column, level, time, greatest_level, peak_time] : earlier.warnings) {
+    problem.earlier.warnings.push_back({{"", row, column, level - scenario.datum},
+                                        time,
+                                        static_cast<float>(greatest_level - scenario.datum),
+                                        peak_time});
+  }
   const auto recorded = [&](const char* name) {
     if (earlier.times.find(name) != std::string::npos) return layer(name);
     refuse(top.place("record"),

@@ -1,0 +1,58 @@
+#include "input/levee_sides.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace flood {
+namespace {
+
+// Its sign tells the two sides apart.
+double side_of(const GridPoint& point, const Segment& line) {
+  return (line[1].row - line[0].row) * (point.column - line[0].column) -
+         (line[1].column - line[0].column) * (point.row - line[0].row);
+}
+
+// A way that ends on the levee counts, and one that starts on it does not.
+bool crosses(const Segment& way, const Levee& levee) {
+  return std::ranges::any_of(levee.drawn, [&](const Segment& line) {
+    const double start = side_of(way[0], line);
+    return start != 0 && start * side_of(way[1], line) <= 0 &&
+           side_of(line[0], way) * side_of(line[1], way) <= 0;
+  });
+}
+
+GridPoint centre_of(const Window& cell) {
+  return {static_cast<double>(cell.top) + 0.5, static_cast<double>(cell.left) + 0.5};
+}
+
+}  // namespace
+
+double distance(const GridPoint& one, const GridPoint& other) {
+  const double down = other.row - one.row;
+  const double across = other.column - one.column;
+  return std::sqrt(down * down + across * across);
+}
+
+bool is_behind_levee(const Window& cell, const GridPoint& seen_from, const Problem& problem) {
+  return std::ranges::any_of(problem.levees, [&](const Levee& levee) {
+    return crosses({seen_from, centre_of(cell)}, levee);
+  });
+}
+
+Pipe::End cell_beside(const GridPoint& point, const GridPoint& stated, const Problem& problem) {
+  const Pipe::End own{std::clamp<Index>(static_cast<Index>(point.row), 0, problem.rows - 1),
+                      std::clamp<Index>(static_cast<Index>(point.column), 0, problem.columns - 1)};
+  const auto rank_of = [&](const Pipe::End& cell) {
+    return std::pair(is_behind_levee(cell.cell(), stated, problem),
+                     distance(point, centre_of(cell.cell())));
+  };
+  if (!rank_of(own).first) return own;
+  Pipe::End best = own;
+  const Index reach = 1 + static_cast<Index>(std::ceil(distance(point, stated)));
+  for_each_cell(own.cell().grown(reach) & problem.grid(), [&](Index row, Index column) {
+    best = std::ranges::min(best, {row, column}, {}, rank_of);
+  });
+  return best;
+}
+
+}  // namespace flood

@@ -88,6 +88,21 @@ TEST_F(InALargeFleet, TheDeputiesAccuseALeaderFirstAndTheOthersInTurn) {
   EXPECT_LT(time_of(14), 15s);
 }
 
+TEST_F(InALargeFleet, TheDeputiesAreInOtherRacksThanTheirLeader) {
+  const auto time_of = [&](int accuser) {
+    become(accuser);
+    PodView view{.number = ViewNumber{2}};
+    for (int number = 0; number < 15; ++number)
+      view.seats.push_back(machine(number, fmt::format("rack {}", number / 5)));
+    context_->roster->install(Pod{0}, view);
+    hear(0);
+    return time_to_convict(0);
+  };
+  EXPECT_EQ(time_of(5), 700ms);
+  EXPECT_EQ(time_of(10), 700ms);
+  EXPECT_GT(time_of(1), 9s);
+}
+
 // The machines that m1 calls on while it suspects its leader, and hears only `living`.
 std::set<int> witnesses_called(const std::vector<std::string>& racks, const std::set<int>& living,
                                Duration span) {

@@ -132,6 +132,11 @@ TEST(NextView, DoublesUpThePartnerAndLaterHandsBack) {
   EXPECT_EQ(spread.rollbacks, 1U);
 }
 
+TEST(NextView, TakesALostLeadersSuccessorFromAnotherRack) {
+  const PodView view{.seats = {machine(0, "a"), machine(1, "a"), machine(2, "b"), machine(3, "c")}};
+  EXPECT_EQ(names(next_view(view, loss_of(0), {}).seats), "m2 m1 m2 m3");
+}
+
 TEST(NextView, APodOnOneMachineLeavesTheSecondSpareToOthersAtFirst) {
   const PodView able = next_view(view_of({0, 0, 0}), {}, {{machine(9)}, {machine(10)}});
   EXPECT_EQ(names(able.seats), "m0 m0 m9");

@@ -54,7 +54,7 @@ void OrderSender::send(const Orders::Standing& standing, const std::vector<Order
   if (sharing_board_.allows(context_.now, 1s)) orders.summaries = pod_summaries_.for_members();
   const bool is_repeat =
       !changed && orders.summaries.empty() && standing.all_running && standing.copies_whole;
-  const std::vector<Member> machines = machines_of(view_);
+  const std::vector<Member> machines = machines_by_office(view_);
   ++beats_;
   for (std::size_t place = 0; place < machines.size(); ++place) {
     if (is_repeat && place > kDeputies && (place + beats_) % kBeatsBetweenRepeats != 0) continue;

@@ -72,7 +72,7 @@ std::vector<std::string> Applicant::block() const {
   const std::optional<Pod> pod = directory.is_spare() ? home() : directory.appointment();
   std::vector<std::string> block;
   if (!pod || !context_.roster->has(*pod)) return block;
-  for (Member& member : machines_of(context_.roster->view(*pod))) {
+  for (Member& member : machines_by_office(context_.roster->view(*pod))) {
     block.push_back(std::move(member.address));
   }
   return block;

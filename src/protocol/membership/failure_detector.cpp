@@ -26,7 +26,7 @@ constexpr std::size_t kWitnessesFromEachPod = 2;
 FailureDetector::FailureDetector(Context& context, Pod pod)
     : context_(context),
       pod_(pod),
-      machines_(machines_of(context.roster->view(pod))),
+      machines_(machines_by_office(context.roster->view(pod))),
       began_(context.now) {
   const std::size_t place =
       std::ranges::find(machines_, context.self.id, &Member::id) - machines_.begin();

@@ -9,7 +9,7 @@
 
 namespace polder {
 
-// The machines after the leader, in the order of their seats.
+// The machines after the leader, in the order of machines_by_office.
 inline constexpr std::size_t kDeputies = 2;
 
 // The accuser's side, for one view.

@@ -22,7 +22,7 @@ void watch_for_losses(Context& context) {
     // A pod that still has these replaces all the others by itself.
     const std::vector<Member> keepers = roster.keepers();
     std::vector<Member> silent;
-    for (std::size_t place = 0; const Member& machine : machines_of(roster.view(pod))) {
+    for (std::size_t place = 0; const Member& machine : machines_by_office(roster.view(pod))) {
       if (place++ <= kDeputies || includes(keepers, machine.id)) post.ask(machine, Pulse{});
       if (post.unanswered(machine.id) > patience / 2) silent.push_back(machine);
     }

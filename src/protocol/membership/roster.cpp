@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/settings.hpp"
 #include "protocol/store/uplinks.hpp"
 
 namespace polder {
@@ -29,6 +30,17 @@ std::vector<Member> machines_of(const PodView& view) {
     if (!includes(machines, member.id)) machines.push_back(member);
   }
   return machines;
+}
+
+std::vector<Member> machines_by_office(const PodView& view) {
+  std::vector<Member> first;
+  std::vector<Member> rest;
+  for (Member& machine : machines_of(view)) {
+    const bool is_first = first.size() < kDomains && !shares_domain(first, machine);
+    (is_first ? first : rest).push_back(std::move(machine));
+  }
+  std::ranges::move(rest, std::back_inserter(first));
+  return first;
 }
 
 std::vector<Member> former_members(const PodView& view) {

@@ -10,6 +10,9 @@ namespace polder {
 
 // Each machine of the view once, in seat order, without the one that is leaving.
 std::vector<Member> machines_of(const PodView& view);
+// The same, but the leader is followed by the first machines of two other domains, if there are
+// any. Those three are its envoys and its deputies, so the loss of one domain leaves some of each.
+std::vector<Member> machines_by_office(const PodView& view);
 // The one that is leaving, and those that were evicted.
 std::vector<Member> former_members(const PodView& view);
 std::size_t count_domains(const std::vector<Member>& members);

@@ -59,6 +59,14 @@ std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<M
   return member;
 }
 
+// Only a leader finds that the rest of its domain went with the lost one. So each dead successor
+// would cost a view.
+std::vector<Member> successors_to(const Member& leader, const std::vector<Member>& staying) {
+  std::vector<Member> apart = staying;
+  std::erase_if(apart, [&](const Member& member) { return member.domain == leader.domain; });
+  return apart.empty() ? staying : apart;
+}
+
 // Its machine takes another seat if it would have none left.
 void move_elsewhere(std::size_t seat, std::vector<Member>& seats) {
   const auto other = std::find_if(seats.rbegin(), seats.rend(), [&](const Member& member) {
@@ -91,7 +99,9 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
   for (std::size_t seat = 0; seat < next.seats.size(); ++seat) {
     if (includes(staying, next.seats[seat].id)) continue;
     if (!fill(seat, is_another_stranded ? Duration::zero() : 2 * kDeference) && !staying.empty()) {
-      next.seats[seat] = least_loaded(next, seat, staying);
+      const bool has_lost_leader = seat == 0 && includes(change.evicted, view.seats.front().id);
+      next.seats[seat] = least_loaded(
+          next, seat, has_lost_leader ? successors_to(view.seats.front(), staying) : staying);
     }
   }
   for (std::size_t seat = next.seats.size(); seat-- > 0 && !spares.empty();) {

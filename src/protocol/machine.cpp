@@ -152,7 +152,7 @@ void Machine::Parts::handle(Input input, Time now) {
       Overloaded{
           [&](input::Received& received) { open(received.frame, std::nullopt); },
           [&](input::Refused& refused) { context_.post.mark_refused(refused.address); },
-          [&](input::Flowing& flowing) { context_.post.waits().note_inflow(flowing.address); },
+          [&](input::Flowing& flowing) { context_.post.note_inflow(flowing.address); },
           [&](input::Stalled& stalled) {
             context_.conclude(Outcome::kHalted, context_.self.name + " " + stalled.what);
           },

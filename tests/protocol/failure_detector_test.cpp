@@ -66,6 +66,22 @@ TEST_F(InALargeFleet, ALeaderWaitsOnlyForALinkThatMayBeWaking) {
   EXPECT_EQ(time_to_convict(7), 9600ms + 700ms);
 }
 
+TEST_F(InALargeFleet, NobodyIsAccusedWhileItsLargeFramesAreArriving) {
+  become(1);
+  hear(0);
+  FailureDetector detector(*context_, Pod{0});
+  for (int notices = 0; notices < 20; ++notices) {
+    context_->now += kFlowNoticeGap;
+    detector.confirm({machine(0).id});
+    ASSERT_TRUE(detector.think().empty());
+    context_->post.note_inflow(machine(0).address);
+  }
+  EXPECT_EQ(time_to_convict(0), 700ms);
+  context_->post.mark_gone(machine(0).id);
+  context_->post.note_inflow(machine(0).address);  // from a new agent at that address
+  EXPECT_LE(time_to_convict(0), 10ms);
+}
+
 TEST_F(InALargeFleet, SoDoesAWitness) {
   become(1);
   hear(7);

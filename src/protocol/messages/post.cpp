@@ -116,6 +116,16 @@ bool Post::accept(const Letter& letter) {
   return true;
 }
 
+// An earlier agent at that address is soon known to be gone, and stays so.
+void Post::note_inflow(const std::string& address) {
+  waits_.note_inflow(address);
+  for (auto& [id, sender] : peers_) {
+    if (sender.gone || sender.contact.address != address) continue;
+    sender.heard = last_heard_anybody_ = now_;
+    sender.first_asked.reset();
+  }
+}
+
 // Nobody asks for a standing message, so other letters tell that one more has been lost.
 void Post::note_progress(Peer& sender, const Letter& letter) {
   if (!letter.from.via && std::holds_alternative<Pulse>(letter.message))

@@ -54,6 +54,9 @@ class Post {
   // Notes a sign of life. False if the letter was meant for an earlier agent at this address.
   bool accept(const Letter& letter);
 
+  // Bytes of a large frame are a sign of life too: on a narrow link, letters wait behind them.
+  void note_inflow(const std::string& address);
+
   // False if a later report, orders or bulletin of that sender came first.
   bool is_newest(const Letter& letter);
 

@@ -17,7 +17,7 @@ Each had its own mechanism or none, and only a slow processor ever moved a seat.
 ## The rule
 
 A machine judges itself (`src/protocol/membership/triage.hpp`). It proposes a view in which it is the leaving member, hands out its copies as in a drain, and returns as a spare that is kept out
-(`quarantine.hpp`). The view carries the symptom and its place. The same symptom at the same place on a second machine is the job's.
+(`quarantine.hpp`). The view carries the symptom and its place. The same symptom at the same place on a third machine is the job's, or on a second that the pod cannot do without.
 
 | choice | options | why |
 |---|---|---|
@@ -27,7 +27,7 @@ A machine judges itself (`src/protocol/membership/triage.hpp`). It proposes a vi
 | a place | a position's ordinal, as before; **the rounds sent** | A save moves the ordinal, and the second try need not save where the first did |
 
 **A relapse is no witness.** Over 30 hours, machines that stay sick gather among the spares. One would then replace another, both would die at the pod's start, and the job would fail. So only a machine with a clean
-record speaks against the program. Two machines that fall sick for the first time at one place still fail the job, and it keeps its save.
+record speaks against the program. [Three](bugs/two-sick-machines-end-the-job.md) machines that fall sick for the first time at one place still fail the job, and it keeps its save.
 
 **After one failed write, no later one counts.** The protocol takes answers to writes in order, and used to halt at the first failure. Now the machine lives on for a moment, and a later success could have passed for the earlier write.
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.injuries import members, polder, wait_until_whole
+from faults.injuries import polder, wait_until_whole
 from local_cluster import program, wait_until
 from scripted import PYTHON_ENV, script
 
@@ -91,31 +91,6 @@ def test_an_array_on_demand_is_read_while_its_owner_is_dead(start_job, tmp_path)
     )
     wait_until((tmp_path / "frozen").exists, "the owner's end")
     wait_until(lambda: "has read" in job.stderr, "the read", seconds=5)
-
-
-@SOMETIMES
-def test_two_machines_that_fall_sick_at_one_place_do_not_fail_the_job(start):
-    body = """
-        import os
-        for step in job.supersteps(3):
-            if job.rank == 1 and step.number == 2:
-                if len(os.listdir("sick")) < 2:
-                    open(f"sick/{os.getpgid(0)}", "w").close()
-                if os.path.exists(f"sick/{os.getpgid(0)}"):
-                    os._exit(9)
-    """
-    Path("sick").mkdir()
-    assert start(f"{THREE} --spares 2", body).finish().status == 0
-
-
-@SOMETIMES
-def test_two_bad_disks_in_a_pod_give_way_to_spares(start):
-    job = start(f"{THREE} --spares 2 --no-respawn --save-every job=500", COUNTS_UNTIL_GO)
-    for machine in members(wait_until_whole(job), 0)[1:]:
-        shutil.rmtree(Path(machine["dir"], "saves"), ignore_errors=True)
-        Path(machine["dir"], "saves").touch()
-    Path("go").touch()
-    assert job.finish().status == 0
 
 
 @SOMETIMES

@@ -89,6 +89,36 @@ def test_a_machine_whose_disk_fails_gives_up_its_seat(start_mixer):
     mixer.finish(job)
 
 
+def test_two_bad_disks_in_a_pod_give_way_to_spares(start_mixer):
+    mixer, job = start_mixer("1x3", "--spares 2 --no-respawn --save-every job=10 --dead-after 10")
+    sick = members(wait_until_whole(job, saved=10), 0)[1:]
+    with job.held():
+        for machine in sick:
+            saves = pathlib.Path(machine["dir"], "saves")
+            saves.rename(saves.with_name("gone"))
+            saves.touch()
+    wait_until_whole(job, without=sick)
+    mixer.finish(job)
+
+
+@pytest.mark.parametrize("sick, status", [(2, 0), (3, 1)])
+def test_it_takes_three_machines_to_blame_a_crash_on_the_job(start_job, tmp_path, sick, status):
+    body = f"""
+        import os, pathlib
+        sick = pathlib.Path("{tmp_path}/sick")
+        for step in job.supersteps(3):
+            if job.rank == 1 and step.number == 2:
+                if len(os.listdir(sick)) < {sick}:
+                    (sick / str(os.getpgid(0))).touch()
+                if (sick / str(os.getpgid(0))).exists():
+                    os._exit(9)
+    """
+    (tmp_path / "sick").mkdir()
+    options = "--shape 4 --local 4 --spares 2 --dead-after 10"
+    assert start_job(options, *script(tmp_path, body), env=PYTHON_ENV).finish().status == status
+    assert len(os.listdir(tmp_path / "sick")) == sick
+
+
 def test_a_worker_that_hangs_costs_a_rollback(start_mixer):
     mixer, job = start_mixer("2x3", "--spares 1 --hung-after 2")
     sick = members(wait_until_whole(job), 1)[1]

@@ -41,9 +41,13 @@ class SickMachine : public testing::Test {
     triage_.note_death({.rank = Rank{4}, .killed = is_killed}, after_round(round), base_);
     return judge();
   }
-  void follow(Symptom symptom, std::uint64_t place) {
-    PodView view = view_of({3, 4, 5});
-    view.casualties = {{symptom, place, {{machine(9).address, 1}}, {machine(9).domain}}};
+  void follow(Symptom symptom, std::uint64_t place, const std::vector<int>& witnesses = {9},
+              PodView view = view_of({3, 4, 5})) {
+    Casualty& casualty = view.casualties.emplace_back(Casualty{symptom, place});
+    for (const int number : witnesses) {
+      casualty.times[machine(number).address] = 1;
+      casualty.witnesses.insert(machine(number).domain);
+    }
     enter(view);
   }
 
@@ -62,15 +66,32 @@ TEST_F(SickMachine, GivesUpItsSeatAtTheSecondDeathInAShortTime) {
   EXPECT_NE(context_.sickness, "");
 }
 
-TEST_F(SickMachine, FailsTheJobIfAnotherDiedAtTheSamePlace) {
-  follow(Symptom::kDeath, 7);
+TEST_F(SickMachine, FailsTheJobIfTwoOthersDiedAtTheSamePlace) {
+  follow(Symptom::kDeath, 7, {8, 9});
+  EXPECT_EQ(die(7), "");
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
+}
+
+TEST_F(SickMachine, LeavesTheVerdictToAThirdMachine) {
+  for (const std::vector<int>& witnesses : {std::vector{9}, std::vector{4, 9}}) {
+    follow(Symptom::kDeath, 7, witnesses);
+    EXPECT_EQ(die(7), "m3 m5 m5");
+  }
+  follow(Symptom::kBadDisk, 0);
+  context_.disk_failure = "it is full";
+  EXPECT_EQ(judge(), "m3 m5 m5");
+  EXPECT_FALSE(context_.verdict);
+}
+
+TEST_F(SickMachine, FailsTheJobAfterOneOtherIfItsPodCannotDoWithoutIt) {
+  follow(Symptom::kDeath, 7, {9}, view_of({3, 4, 4}));
   EXPECT_EQ(die(7), "");
   EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
 }
 
 TEST_F(SickMachine, BlamesNoRelapseOnTheJob) {
   context_.was_sick = true;
-  follow(Symptom::kDeath, 7);
+  follow(Symptom::kDeath, 7, {8, 9});
   EXPECT_EQ(die(7), "m3 m5 m5");
 }
 
@@ -99,8 +120,8 @@ TEST_F(SickMachine, GivesUpTheSeatThatHungIfItsPodCannotDoWithoutIt) {
   }
 }
 
-TEST_F(SickMachine, HaltsTheJobIfItsDiskIsTheSecondToFailSinceAJobSave) {
-  follow(Symptom::kBadDisk, 0);
+TEST_F(SickMachine, HaltsTheJobIfItsDiskIsTheThirdToFailSinceAJobSave) {
+  follow(Symptom::kBadDisk, 0, {8, 9});
   context_.disk_failure = "it is full";
   EXPECT_EQ(judge(), "");
   EXPECT_EQ(context_.verdict.value().reason, "it is full");
@@ -126,20 +147,20 @@ TEST_F(SickMachine, RemembersAHangThroughOtherSymptoms) {
 }
 
 TEST_F(SickMachine, RemembersAWitnessThroughADeathAtAnEarlierPlace) {
-  follow(Symptom::kDeath, 8);
+  follow(Symptom::kDeath, 8, {8, 9});
   EXPECT_EQ(die(7), "m3 m4 m5");
   EXPECT_EQ(die(8), "");
   EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
 }
 
 TEST_F(SickMachine, BlamesTheJobForNoPlaceThatItHasPassedSince) {
-  follow(Symptom::kDeath, 7);
+  follow(Symptom::kDeath, 7, {8, 9});
   EXPECT_EQ(die(90), "m3 m4 m5");
   EXPECT_EQ(die(7), "m3 m5 m5");
 }
 
 TEST_F(SickMachine, TakesAKillFurtherOnAsProofToo) {
-  follow(Symptom::kDeath, 7);
+  follow(Symptom::kDeath, 7, {8, 9});
   EXPECT_EQ(die(90, true), "m3 m4 m5");
   EXPECT_EQ(die(7), "m3 m4 m5");
 }
@@ -154,7 +175,7 @@ TEST_F(SickMachine, IsOneWitnessWithTheOtherAgentsOfItsHost) {
   PodView view = view_of({3, 4, 5});
   view.casualties = {{Symptom::kDeath, 7, {{"another port", 1}}, {machine(4).domain}}};
   enter(view);
-  EXPECT_NE(die(7), "");
+  EXPECT_EQ(die(7), "m3 m4 m5");
   EXPECT_FALSE(context_.verdict);
 }
 

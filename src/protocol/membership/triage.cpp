@@ -87,10 +87,14 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
   Casualty casualty = casualty_so_far(symptom, place);
   const std::uint32_t times = ++casualty.times[context_.self.address];
   // A relapse says nothing of the job, and neither does a stray kill.
-  if (!context_.was_sick && (condemns || symptom == Symptom::kDeath))
-    casualty.witnesses.insert(context_.self.domain);
-  const bool is_the_jobs = casualty.witnesses.size() > 1;
-  const std::optional<bool> moves = condemns && !is_the_jobs ? can_be_spared(view_changer) : false;
+  const bool is_witness = !context_.was_sick && (condemns || symptom == Symptom::kDeath);
+  // Two machines may fall sick together. The second leaves at once, so that a third can decide.
+  const bool has_spoken = symptom == Symptom::kDeath && times > 1;
+  const bool decides = is_witness && !has_spoken && casualty.witnesses.size() > 1;
+  if (is_witness) casualty.witnesses.insert(context_.self.domain);
+  const bool accuses_the_job = is_witness && casualty.witnesses.size() > 1;
+  const std::optional<bool> moves =
+      (condemns || accuses_the_job) && !decides ? can_be_spared(view_changer) : false;
   if (!moves) return std::nullopt;
   if (*moves) {
     context_.sickness = what;
@@ -100,7 +104,7 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
   }
   const bool is_stuck =
       symptom == Symptom::kDeath && deaths_since_base_.second >= kMostDeathsBetweenSaves;
-  if (!is_the_jobs && !is_stuck && times < most_tries(symptom)) {
+  if (!accuses_the_job && !is_stuck && times < most_tries(symptom)) {
     Change retry{.casualty = std::move(casualty), .fault = what};
     if (symptom == Symptom::kHang)
       retry.hung_seat = context_.seating.seats(pod_).offset(context_.seating.seat_of(rank));

@@ -1,5 +1,5 @@
 // The one rule for a machine that lives and cannot do its work. Its seats move, and it stays out
-// for a while. A symptom that repeats at the same place on another machine is the job's own.
+// for a while. A symptom that repeats at the same place on two others is the job's own.
 // journal/sick-machines.md has the reasons.
 #pragma once
 

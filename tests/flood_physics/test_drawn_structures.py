@@ -239,7 +239,6 @@ def test_a_drowned_culvert_feeds_no_seiche(lab, width, fall):
     check_drowned_culvert(lab, 1, width, fall)
 
 
-@pytest.mark.xfail(strict=True, reason="news of its outlet travels a cell in each step")
 def test_a_long_culvert_on_fine_cells_has_its_flow_in_ten_minutes(lab):
     grid = Grid(330, 6, 1)
     out = lab.run(
@@ -267,12 +266,10 @@ def check_drowned_culvert(lab, cell, width, fall):
         gauge_every=1.5 * cell,
         level=[{"edge": "west", "level": 2.5}, {"edge": "east", "level": 2.5 - fall}],
         culvert=[ends | {"width": width, "height": 2}],
-        gauge=[{"name": name, "x": x, "y": y} for name, (x, y) in ends.items()],
     )
     flows = out.structure("culvert 1").values[600:]
-    own_fall = np.mean((out.gauge("from").values - out.gauge("to").values)[600:])
     friction = 2 * G * 0.013**2 * 10 * cell / (width / (width + 2)) ** (4 / 3)
-    truth = 2 * width * np.sqrt(2 * G * own_fall / (1.5 + friction))
+    truth = 2 * width * np.sqrt(2 * G * fall / (1.5 + friction))
     check(
         [
             near("discharge", flows.mean(), truth, 0.1),

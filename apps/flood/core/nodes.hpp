@@ -17,11 +17,14 @@ struct Problem;
 
 // What one end of a pipe tells the other.
 struct Signal {
+  // A link holds zeros at first. A culvert's outlet sends back what it has no room for.
+  enum Kind : std::int32_t { kNone, kPlain, kSendsBack };
+
   std::int64_t taken = 0;  // grains of depth that have entered there since time 0
   float bed = 0;
   float depth = 0;
-  std::int32_t is_sent = 0;  // 1, since a link holds zeros at first
-  float flow = 0;            // m3/s that entered in that step
+  std::int32_t kind = kNone;
+  float flow = 0;  // m3/s that entered in that step
 };
 
 // A plain value with no padding, which starts as zeros.
@@ -32,7 +35,7 @@ struct NodeState {
   double owed = 0;         // the part of a grain that is yet to enter
   double since = 0;  // when a breach began, or the m3/s at which water that waits here had entered
   float flow = 0;    // m3/s that entered in the last step
-  std::int32_t is_on = 0;  // a pump runs, or a breach has begun
+  std::int32_t is_on = 0;  // a pump runs, or a breach has begun. At a culvert, its wave's height
 };
 
 // The nodes of a problem: both ends of each pipe's strands, and then, row by row, the cells in and

@@ -16,6 +16,7 @@ class Pipes {
     std::size_t node = 0;
     std::size_t pipe = 0;
     Index delay = 1;
+    double crowd = 1;  // the ends in its cell
 
     bool is_first() const { return node % 2 == 0; }
   };
@@ -30,8 +31,8 @@ class Pipes {
               const Forced& forced, const Window& cells, const Window& box) const;
 
  private:
-  NodeState step_end(const End& end, const Tick& tick, NodeState state, float& depth,
-                     float& arrived) const;
+  NodeState step_end(const End& end, const Tick& tick, NodeState state, float bed,
+                     const WaterView& old, const Forced& forced) const;
 
   const Problem& problem_;
   ByCell<End> ends_;

@@ -82,11 +82,14 @@ struct Pipe {
     Index column = 0;
 
     Window cell() const { return {row, column, row + 1, column + 1}; }
+    bool operator==(const End&) const = default;
   };
 
   struct Strand {
     End from;
     End to;
+
+    bool operator==(const Strand&) const = default;
 
     // The steps that news takes from one to the other.
     Index delay() const {
@@ -98,6 +101,7 @@ struct Pipe {
   std::vector<Strand> strands;  // one for each cell of its width. They share its flow evenly
   std::variant<Pump, Culvert> kind;
   std::vector<Strand> strands_of_0_4 = strands;  // where a job of that release has its nodes
+  Strand stated;                                 // the cells that the scenario names
 };
 
 // Lowers the ground of some cells, and the crests on their faces, at an even pace.

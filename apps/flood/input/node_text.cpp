@@ -10,9 +10,9 @@ using Json = nlohmann::json;
 // In the order of a row of the text.
 auto columns_of(NodeRecord& record) {
   auto& [said, heard, given, owed, since, flow, is_on] = record.state;
-  return std::tie(record.node, record.age, said.taken, said.bed, said.depth, said.is_sent,
-                  heard.taken, heard.bed, heard.depth, heard.is_sent, given, owed, since, flow,
-                  is_on, said.flow, heard.flow);
+  return std::tie(record.node, record.age, said.taken, said.bed, said.depth, said.kind, heard.taken,
+                  heard.bed, heard.depth, heard.kind, given, owed, since, flow, is_on, said.flow,
+                  heard.flow);
 }
 
 constexpr std::size_t kKeyColumns = 2;

@@ -137,29 +137,18 @@ std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& proble
   return with_open_corners(flanks, breach.cells);
 }
 
-// A way may end on a dike's top, so the search for its far side goes further.
-double share_before_dike(const Segment& way, const Problem& problem) {
-  constexpr double kCellsBeyond = 8;
+double share_before_bank(const Segment& way, float wet_level, const Problem& problem) {
   constexpr double kSamplesInACell = 4;
-  const double length = std::sqrt(dot(way, way));
-  if (length == 0) return 1;
-  const auto samples = static_cast<int>((2 * length + kCellsBeyond) * kSamplesInACell);
-  const auto share_at = [&](auto sample) {
-    return static_cast<double>(sample) / kSamplesInACell / length;
-  };
+  const auto samples = static_cast<int>(std::ceil(std::sqrt(dot(way, way)) * kSamplesInACell));
+  if (samples == 0) return 1;
   Window last = cell_under(way[0]);
-  const Heights bed(problem, last | cell_under(point_on(way, share_at(samples))));
-  std::vector highest{bed.at(last.top, last.left)};  // up to each sample
+  const Heights bed(problem, last | cell_under(way[1]));
+  const float highest = std::max(bed.at(last.top, last.left) + kLowestDike, wet_level);
   for (int sample = 1; sample <= samples; ++sample) {
-    const Window cell = cell_under(point_on(way, share_at(sample)));
-    const float height = bed.at(cell.top, cell.left);
+    const Window cell = cell_under(point_on(way, static_cast<double>(sample) / samples));
     // No water passes between two cells that touch at a corner.
     const float corner = std::min(bed.at(last.top, cell.left), bed.at(cell.top, last.left));
-    const float top = highest.emplace_back(std::max({highest.back(), height, corner}));
-    if (top - kLowestDike > std::max(highest[0], height))
-      return std::min(
-          share_at(std::ranges::lower_bound(highest, (highest[0] + top) / 2) - highest.begin() - 1),
-          1.0);
+    if (std::max(bed.at(cell.top, cell.left), corner) > highest) return (sample - 1.0) / samples;
     last = cell;
   }
   return 1;

@@ -9,7 +9,8 @@ namespace flood {
 // As Breach has them. A breach in a drawn levee has none, since that gives the gap its length.
 std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& problem);
 
-// The share of a way that lies before the upper half of the first dike across it, or else 1.
-double share_before_dike(const Segment& way, const Problem& problem);
+// The share of a way that lies before the first bank, dike or wall across it, or else 1. Ground up
+// to `wet_level` is none of those.
+double share_before_bank(const Segment& way, float wet_level, const Problem& problem);
 
 }  // namespace flood

@@ -37,6 +37,7 @@ class LineLogTest : public testing::Test {
   const fs::path own_ = top_ / "own";
   const fs::path other_ = top_ / "other";
   const fs::path archive_ = top_ / "archive";
+  const fs::path mark_ = own_ / ".polder-printed-0000000000000007";
   std::string printed_;
 };
 
@@ -52,6 +53,29 @@ TEST_F(LineLogTest, LinesBehindAGapWaitForItAlsoInALaterRun) {
   print(later, 0, "a\nb\n");
   EXPECT_EQ(printed_, "a\nb\nc\nd\ne\n");
   EXPECT_FALSE(later.holds_lines() || later.take_gaps());
+}
+
+TEST_F(LineLogTest, ADamagedMarkHidesNoLines) {
+  LineLog first = open();
+  first.begin(1);
+  print(first, 0, "a\n");
+  std::string bytes = read_file(mark_);
+  bytes[34 + sizeof(std::uint64_t)] = 'x';  // in the end of the first stretch
+  write_durably(mark_, bytes);
+  LineLog second = open();
+  print(second, 2, "b\n");
+  write_durably(mark_, std::string(100, 'x'));
+  LineLog third = open();
+  print(third, 4, "c\n");
+  EXPECT_EQ(printed_, "a\nb\nc\n");
+}
+
+TEST_F(LineLogTest, AMarkWithNoChecksumIsRead) {
+  const std::array<std::uint64_t, 3 + 3 * 64> of_0_4{0, 0, 1, 1, 0, 2};
+  write_durably(mark_, {reinterpret_cast<const char*>(of_0_4.data()), sizeof of_0_4});
+  LineLog log = open();
+  print(log, 0, "a\nb\n");
+  EXPECT_EQ(printed_, "b\n");
 }
 
 TEST_F(LineLogTest, ARunWithNoMarkBeginsWithItsEarliestLines) {

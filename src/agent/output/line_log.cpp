@@ -11,6 +11,7 @@
 
 #include "agent/disk/folder.hpp"
 #include "agent/signals.hpp"
+#include "model/bytes.hpp"
 #include "os/files/files.hpp"
 
 namespace polder {
@@ -21,6 +22,15 @@ namespace fs = std::filesystem;
 constexpr std::string_view kMarkPrefix = ".polder-printed-";
 constexpr Duration kRoomLookGap = std::chrono::milliseconds(100);
 constexpr std::size_t kPieceBytes = std::size_t{256} << 10;
+
+// A damaged one counts as lost, since it might pass lines off as printed.
+struct StoredMark {
+  PrintedMark mark;
+  Digest checksum{};  // zero in a mark of release 0.4.0
+
+  Digest sum() const { return digest_of(std::as_bytes(std::span(&mark, 1))); }
+  bool is_sound() const { return checksum == Digest() ? mark.is_well_formed() : checksum == sum(); }
+};
 
 // Whole lines, or nothing at the end.
 std::string read_piece(std::ifstream& file) {
@@ -42,7 +52,7 @@ std::vector<Descriptor> open_marks(const std::vector<fs::path>& paths) {
   std::vector<Descriptor> files;
   for (const fs::path& path : paths) {
     Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-    const int error = file ? ::posix_fallocate(file.get(), 0, sizeof(PrintedMark)) : errno;
+    const int error = file ? ::posix_fallocate(file.get(), 0, sizeof(StoredMark)) : errno;
     if (error == 0) files.push_back(std::move(file));
     if (files.empty())
       throw std::system_error(error, std::generic_category(), "cannot write " + path.string());
@@ -61,9 +71,9 @@ class LineLog::Turn {
     file_ = log.files_.front().get();
     while (::flock(file_, LOCK_EX) != 0 && errno == EINTR) continue;
     for (const Descriptor& file : log.files_) {
-      PrintedMark found;
+      StoredMark found;
       std::ignore = ::pread(file.get(), &found, sizeof found, 0);
-      log.mark_.add(found);
+      if (found.is_sound()) log.mark_.add(found.mark);
     }
   }
   Turn(const Turn&) = delete;
@@ -87,8 +97,10 @@ std::vector<HeldLines> LineLog::held() const {
 
 // A mark that a power cut took back would make a gap of lines that are printed.
 void LineLog::note(bool syncs) {
+  StoredMark stored{mark_};
+  stored.checksum = stored.sum();
   for (const Descriptor& file : files_) {
-    std::ignore = ::pwrite(file.get(), &mark_, sizeof mark_, 0);
+    std::ignore = ::pwrite(file.get(), &stored, sizeof stored, 0);
     if (syncs) ::fdatasync(file.get());
   }
 }

@@ -49,6 +49,12 @@ PrintedMark::Stretch PrintedMark::first_new(Stretch stretch) const {
   return stretch;
 }
 
+bool PrintedMark::is_well_formed() const {
+  return count_ <= stretches_.size() && reported_gaps <= gaps &&
+         std::ranges::is_sorted(stretches()) &&
+         std::ranges::all_of(stretches(), [](const Stretch& one) { return one.from <= one.to; });
+}
+
 bool PrintedMark::has_printed_beyond(std::uint64_t run, std::uint64_t byte) const {
   return std::ranges::any_of(stretches(), [&](const Stretch& printed) {
     return printed.to > 0 && std::pair(printed.run, printed.to) > std::pair(run, byte);

@@ -33,6 +33,8 @@ class PrintedMark {
   // Or has given up a gap that goes beyond.
   bool has_printed_beyond(std::uint64_t run, std::uint64_t byte) const;
 
+  bool is_well_formed() const;
+
   std::uint64_t gaps = 0;  // that were given up
   std::uint64_t reported_gaps = 0;
 

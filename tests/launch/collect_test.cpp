@@ -517,6 +517,33 @@ TEST_F(TwoHostsTest, AnOldVersionThatIsTouchedDoesNotWin) {
   EXPECT_EQ(read_file(here_ / ".polder-raced-1-file"), "late");
 }
 
+TEST_F(TwoHostsTest, AChmodInARunWithoutCollectGivesNoOldFileThatRunsPlace) {
+  const fs::path third = top_ / "third";
+  write(third / "file", "yesterday's");
+  let_clocks_tick();
+  order_.collect = third;
+  take_baseline(site_of(order_));
+  collect();
+  write_on(there_, "early", 3);
+  write_on(other_, "late", 8);
+
+  let_clocks_tick();
+  results::Batch batch;
+  results::Visit& visit = batch.visits[{++job_.run, {}}];
+  visit.include(FileTime::clock::now());
+  let_clocks_tick();
+  for (const fs::path& host : {there_, third}) fs::permissions(host / "file", fs::perms::all);
+  visit.include(FileTime::clock::now());
+  begin_run(1);
+  for (const fs::path& host : {there_, third}) {
+    order_.collect = host;
+    take_baseline(site_of(order_));
+    post_batch(manifest().inbox(), batch);
+    collect();
+    EXPECT_EQ(read_file(here_ / "file"), "late") << host;
+  }
+}
+
 TEST_F(TwoHostsTest, AToolThatRepeatsTheBytesOfAnEarlierRunStillRaces) {
   write_on(there_, "the tool's", 3);
   begin_run(1);

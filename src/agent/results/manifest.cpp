@@ -1,5 +1,6 @@
 #include "agent/results/manifest.hpp"
 
+#include <algorithm>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -7,6 +8,7 @@
 #include "agent/disk/lock.hpp"
 #include "agent/results/books.hpp"
 #include "agent/results/manifest_update.hpp"
+#include "agent/results/request_file.hpp"
 
 namespace polder::results {
 namespace {
@@ -16,6 +18,12 @@ namespace fs = std::filesystem;
 
 constexpr Duration kFirstLookGap = 2ms;
 constexpr Duration kLongestLookGap = 200ms;
+
+// A copy may be behind, and no serial must come twice.
+constexpr std::uint64_t kSerialsOfARestoration = std::uint64_t{1} << 40;
+
+const std::vector<std::string> kHiddenPrefixes{".draft-", ".polder-"};
+constexpr const char* kSkipPrefix = ".polder-skip-";
 
 fs::path hosts_books(const Site& site) { return books_in(site.folder) / "host"; }
 
@@ -37,11 +45,29 @@ void keep_trying(const std::function<bool()>& attempt) {
 
 }  // namespace
 
+fs::path real_folder_of(const Site& site) {
+  const fs::path folder = fs::weakly_canonical(fs::absolute(site.folder));
+  return folder.has_filename() ? folder : folder.parent_path();
+}
+
+bool is_left_out(const fs::path& folder, const fs::path& name) {
+  fs::path way = folder;
+  for (const fs::path& part : name) {
+    const auto hides = [&](const std::string& prefix) { return part.native().starts_with(prefix); };
+    if (std::ranges::any_of(kHiddenPrefixes, hides) ||
+        stamp_of_link(way / (kSkipPrefix + part.native()))) {
+      return true;
+    }
+    way /= part;
+  }
+  return false;
+}
+
 Listing list_results(const Site& site) {
   return list_files(site.folder, {.avoided = site.scratch,
-                                  .hidden_prefixes = {".draft-", ".polder-"},
+                                  .hidden_prefixes = kHiddenPrefixes,
                                   .mark_prefix = site.marker,
-                                  .skip_prefix = ".polder-skip-"});
+                                  .skip_prefix = kSkipPrefix});
 }
 
 void take_baseline(const Site& site) {
@@ -65,7 +91,10 @@ void take_baseline(const Site& site) {
 }
 
 HostManifest::HostManifest(Site site, JobId job)
-    : site_(std::move(site)), directory_(hosts_books(site_) / hex_name(index(job))) {}
+    : site_(std::move(site)),
+      directory_(hosts_books(site_) / hex_name(index(job))),
+      copy_(deferred_inboxes(site_.scratch) / hex_name(index(job)) /
+            ("manifest-" + key_of_folder(site_.folder))) {}
 
 Manifest HostManifest::read() const {
   return load<Manifest>(directory_ / "manifest").value_or(Manifest());
@@ -75,6 +104,32 @@ std::uint64_t HostManifest::serial() const {
   std::uint64_t serial = 0;
   std::ifstream(directory_ / "manifest").read(reinterpret_cast<char*>(&serial), sizeof serial);
   return serial;
+}
+
+std::optional<std::uint64_t> HostManifest::restorations() const {
+  const std::uint64_t now = serial();
+  return now == 0 ? std::nullopt : std::optional(now / kSerialsOfARestoration);
+}
+
+// Between launches the folder may have been emptied on purpose, or put back from a backup.
+Manifest HostManifest::read_or_restore() const {
+  Manifest manifest = read();
+  if (manifest.folder != 0) return manifest;
+  std::optional<Manifest> copy = load<Manifest>(copy_);
+  if (!copy || copy->launch != site_.launch) return {.folder = random_id()};
+  copy->serial += kSerialsOfARestoration;
+  write(*copy);
+  return std::move(*copy);
+}
+
+void HostManifest::write(const Manifest& manifest) const {
+  const std::string bytes = encode(manifest).header;
+  write_durably(directory_ / "manifest", bytes);
+  try {
+    post_bytes(copy_, bytes);
+  } catch (const std::system_error&) {
+    return;  // it serves only if the books are deleted
+  }
 }
 
 std::string HostManifest::last_update() const {
@@ -108,8 +163,7 @@ bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   const std::optional<DirectoryLock> lock = DirectoryLock::try_take(directory_);
   if (!lock) return false;
   const std::vector<fs::path> batches = posted_in(inbox());
-  Manifest manifest = read();
-  if (manifest.folder == 0) manifest.folder = random_id();
+  Manifest manifest = read_or_restore();
   Batch heard = read_batches(batches);
   const auto claims = [this, visits = heard.visits] { return claims_of_others(visits); };
   ManifestUpdate update(site_.folder, manifest, std::move(heard), claims);
@@ -125,7 +179,11 @@ bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   const Listing listing = list_results(site_);
   if (watch == Watch::kLapsed && !is_new_launch) update.note_lapse(listing);
   update.enter(listing);
-  if (update.has_news()) store(directory_ / "manifest", manifest);
+  Fates fates = load<Fates>(directory_ / "fates").value_or(Fates());
+  const bool had_fates = !fates.empty();
+  update.enter_absences(listing, real_folder_of(site_), fates);
+  if (update.has_news()) write(manifest);
+  if (had_fates || !fates.empty()) post(directory_ / "fates", fates);
   if (is_new_launch) fs::resize_file(baseline, 0, gone);
   remove_batches(batches);
   post(directory_ / "updated", hex_name(random_id()));

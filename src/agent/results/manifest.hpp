@@ -13,7 +13,7 @@ namespace polder::results {
 struct Entry {
   enum class State : std::uint8_t {
     kHeld,
-    kLost,     // it was changed or removed while the job was away
+    kLost,     // somebody else has removed it, or has changed it while the job was away
     kRemoved,  // by the job
   };
 
@@ -58,8 +58,12 @@ struct Site {
   POLDER_FIELDS(folder, scratch, marker, launch)
 };
 
+// With no link on its way, and no slash at its end.
+std::filesystem::path real_folder_of(const Site& site);
+
 // Leaves out the names that Polder's own writers give to what is not finished.
 Listing list_results(const Site& site);
+bool is_left_out(const std::filesystem::path& folder, const std::filesystem::path& name);
 
 // Before a launch's first agent there starts. Only the first call lists the folder.
 void take_baseline(const Site& site);
@@ -77,6 +81,8 @@ class HostManifest {
 
   Manifest read() const;
   std::uint64_t serial() const;
+  // How often it has been deleted and put back from a host's copy. None while it is missing.
+  std::optional<std::uint64_t> restorations() const;
   FileTime launch_time() const;  // by the folder's own clock
 
   // Enters the inbox and whatever has changed. False if another process is doing so. `run` is zero
@@ -91,10 +97,13 @@ class HostManifest {
   std::string last_update() const;
 
  private:
+  Manifest read_or_restore() const;
+  void write(const Manifest& manifest) const;
   Batch claims_of_others(const Visits& visits) const;
 
   Site site_;
   std::filesystem::path directory_;
+  std::filesystem::path copy_;  // outside the collected folder
 };
 
 }  // namespace polder::results

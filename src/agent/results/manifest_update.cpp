@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/results/block_reader.hpp"
+#include "os/files/paths.hpp"
 
 namespace polder::results {
 namespace {
@@ -16,6 +17,22 @@ bool holds(const std::map<std::string, FileStamp>& files, const std::string& nam
            const FileStamp& stamp) {
   const auto known = files.find(name);
   return known != files.end() && stamp.may_have_same_bytes(known->second);
+}
+
+// Those change the time of change too, and give a name no other bytes.
+bool differs_in_attributes(const FileStamp& one, const FileStamp& other) {
+  return std::tie(one.mode, one.owner, one.group, one.links) !=
+         std::tie(other.mode, other.owner, other.group, other.links);
+}
+
+// Nothing has that name, and no link on its way can have been led elsewhere.
+bool is_deleted(const fs::path& path) {
+  if (stamp_of_link(path) || (errno != ENOENT && errno != ENOTDIR)) return false;
+  std::error_code unreadable;
+  for (fs::path way = path.parent_path(); way.has_relative_path(); way = way.parent_path()) {
+    if (fs::is_symlink(way, unreadable)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -67,6 +84,10 @@ void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
   if (manifest_.run != 0 && std::ranges::any_of(heard_.stays, is_left_over) &&
       !std::ranges::all_of(baseline->files, is_explained)) {
     std::erase_if(heard_.stays, is_left_over);
+  }
+  for (auto& [name, stamp] : baseline->files) {
+    if (holds(foreign.files, name, stamp) && differs_in_attributes(stamp, foreign.files[name]))
+      stamp = foreign.files[name];
   }
   if (foreign.taken != FileTime()) baseline->taken = foreign.taken;
   foreign = std::move(*baseline);
@@ -157,13 +178,27 @@ void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
   if (entry.place.run == manifest_.run && !is_in_same_view) entry.place = unheard_;
 }
 
+// A tool may have moved an old file to that name, which only its time of change shows. Not if the
+// name is known to have had this file before.
+std::optional<Place> ManifestUpdate::visit_of(const ListedFile& file, const Entry* old,
+                                              const Notice* notice) const {
+  FileTime changed = file.stamp.changed;
+  if (old && file.stamp.may_have_same_bytes(old->stamp)) {
+    changed = file.stamp.modified;
+  } else if (notice && notice->left && file.stamp.may_have_same_bytes(*notice->left)) {
+    changed = notice->left->changed;
+  } else if (holds(manifest_.foreign.files, file.name, file.stamp)) {
+    changed = manifest_.foreign.files.at(file.name).changed;
+  }
+  return place_at(heard_.visits, {file.stamp.modified, changed});
+}
+
 void ManifestUpdate::enter(const ListedFile& file) {
   const auto found = manifest_.entries.find(file.name);
   const bool is_held = found != manifest_.entries.end() && found->second.state == State::kHeld;
   const Entry* const old = is_held ? &found->second : nullptr;
   const Notice* const notice = notice_for(file);
-  const std::optional<Place> visit =
-      place_at(heard_.visits, {file.stamp.modified, file.stamp.changed});
+  const std::optional<Place> visit = visit_of(file, old, notice);
   const bool was_there =
       is_input(file) || (!notice && !old && holds(manifest_.foreign.files, file.name, file.stamp));
   if (was_there && !visit) return;
@@ -240,17 +275,57 @@ void ManifestUpdate::enter(const Listing& listing) {
   add_arrivals(manifest_.arrivals, heard_.visits);
   if (!heard_.visits.empty()) manifest_.serial = serial_;
   for (const auto& [name, why] : listing.unreadable) note_unreadable(name, why);
-  std::set<std::string_view> names;
-  for (const ListedFile& file : listing.files) {
-    names.insert(file.name);
-    enter(file);
-  }
+  for (const ListedFile& file : listing.files) enter(file);
   if (manifest_.unreadable != unreadable_) manifest_.serial = serial_;
   manifest_.unreadable = std::move(unreadable_);
-  for (auto& [name, entry] : manifest_.entries) {
-    if (entry.state == State::kHeld && !names.contains(name) && !was_unreadable(name))
-      change_state(entry, State::kRemoved);
+}
+
+// A tool that writes unheard also removes unheard. The notice of a removal may come late.
+void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fates& fates) {
+  if (entry.state == State::kLost && entry.place.run != manifest_.run) return;
+  if (fates.has_removed(path.native(), {entry.place})) return change_state(entry, State::kRemoved);
+  if (entry.state == State::kLost) return;
+  if (entry.place.steps.empty() || !is_deleted(path)) return change_state(entry, State::kRemoved);
+  change_state(entry, State::kLost);
+  if (!entry.is_sealed || entry.place.is_open_ended) entry.digest = {};  // it may have grown
+}
+
+// Whether the writer's agent has posted all that it heard before the file was first missed.
+bool ManifestUpdate::is_heard_out(const Deed& write, const Fates::Deeds& missed,
+                                  const std::string& path) const {
+  const auto stay = manifest_.stays.find(write.machine);
+  if (stay == manifest_.stays.end()) return false;
+  const auto& [serial, known] = stay->second;
+  const auto before = missed.find(path);
+  return known.is_over ||
+         (serial == serial_ && before != missed.end() && before->second.heard == write.heard);
+}
+
+void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top, Fates& fates) {
+  const Fates::Deeds missed = fates.writes;
+  fates.add(heard_.fates);
+  std::set<std::string_view> names;
+  for (const ListedFile& file : listing.files) names.insert(file.name);
+  for (const auto& [path, write] : std::exchange(fates.writes, {})) {
+    const std::string name = fs::path(path).lexically_relative(top);
+    if (!lies_in(path, top) || fates.has_removed(path, write)) continue;
+    if (names.contains(name)) {
+      fates.removals.erase(path);  // of the file before this one
+      continue;
+    }
+    // The kernel adds those words to the path of an open file that has no name.
+    if (!is_deleted(path) || path.ends_with(" (deleted)") || is_left_out(top, name)) continue;
+    if (is_heard_out(write, missed, path)) {
+      change_state(manifest_.entries[name] = {.place = write.place}, State::kLost);
+    } else if (write.place.run == manifest_.run) {
+      fates.writes[path] = write;
+    }
   }
+  for (auto& [name, entry] : manifest_.entries) {
+    if (entry.state != State::kRemoved && !names.contains(name) && !was_unreadable(name))
+      enter_absence(entry, top / name, fates);
+  }
+  fates.forget_old_removals();
 }
 
 }  // namespace polder::results

@@ -23,15 +23,23 @@ class ManifestUpdate {
   // Whatever else has changed is.
   void enter(const Listing& listing);
 
+  // Then the files that are gone. `fates` has what one update passes on to the next: the recent
+  // removals, and the writes that have left no file.
+  void enter_absences(const Listing& listing, const std::filesystem::path& top, Fates& fates);
+
   bool has_news() const { return manifest_.serial == serial_; }
 
  private:
   void enter(const ListedFile& file);
   void place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
   void enter_stays();
+  void enter_absence(Entry& entry, const std::filesystem::path& path, const Fates& fates);
+  bool is_heard_out(const Deed& write, const Fates::Deeds& missed, const std::string& path) const;
   void note_unreadable(const std::string& name, const std::string& why);
   void change_state(Entry& entry, Entry::State state);
   const Notice* notice_for(const ListedFile& file) const;
+  std::optional<Place> visit_of(const ListedFile& file, const Entry* old,
+                                const Notice* notice) const;
   bool is_anothers(const ListedFile& file);
   bool is_input(const ListedFile& file) const;
   bool is_older_than_the_job(const FileStamp& stamp) const;

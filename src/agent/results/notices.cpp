@@ -31,6 +31,7 @@ void Batch::add(const Batch& other) {
     for (const FileTime time : {visit.from, visit.until}) visits[visitor].include(time);
   }
   is_last |= other.is_last;
+  fates.add(other.fates);
 }
 
 const Notice* Batch::find(std::string_view path) const {

@@ -3,7 +3,7 @@
 // batch in the manifest removes it.
 #pragma once
 
-#include "agent/results/place.hpp"
+#include "agent/results/fates.hpp"
 #include "agent/results/seal.hpp"
 #include "agent/results/stay.hpp"
 #include "agent/results/visits.hpp"
@@ -24,6 +24,7 @@ struct Batch {
   Arrivals arrivals;  // in the launcher's folder. A file that has changed since may be a tool's
   Visits visits;  // by the host's clock in the scratch folder, and later by the collected folder's
   bool is_last = false;  // of its agent, whose workers have ended
+  Fates fates;           // on a host with a folder of its own
 
   // These keep the later of two, but the earlier arrival.
   void add(const std::string& path, const Notice& notice);
@@ -32,7 +33,15 @@ struct Batch {
 
   // The latest for this path or for a folder on its way. Null if there is none.
   const Notice* find(std::string_view path) const;
-  POLDER_FIELDS(notices, stays, arrivals, visits, is_last)
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(notices, stays, arrivals, visits, is_last);
+    if constexpr (Archive::is_loading::value) {
+      if (archive.at_end()) return;  // as a batch of release 0.4.0 is
+    }
+    archive(fates);
+  }
 };
 
 // Returns its file. Throws std::system_error.

@@ -122,6 +122,7 @@ void Recorder::post_notices() try {
   if (merges) merge_own_batches(unposted_);
   if (instructions_.mode != Mode::kDeferred) set_visits_aside();
   const fs::path file = post_unposted();
+  if (manifest_) unentered_.add(unposted_);
   unposted_ = {};
   if (merges) remove_batches(posted_);
   if (merges || manifest_) posted_.clear();
@@ -130,10 +131,20 @@ void Recorder::post_notices() try {
   return;
 }
 
-// The relay tries too in the end, and says what fails.
+// The relay tries too in the end, and says what fails. Whoever deletes the books deletes the inbox
+// too, so what was in it is posted again.
 void Recorder::update_manifest() try {
-  const std::vector<fs::path> last = (std::scoped_lock(posting_), posted_);
-  if (!last.empty()) manifest_->await_entry(last.back(), run_);
+  std::unique_lock lock(posting_);
+  if (posted_.empty()) return;
+  const fs::path last = posted_.back();
+  awaited_.add(std::exchange(unentered_, {}));
+  lock.unlock();
+  manifest_->await_entry(last, run_);
+  if (manifest_->restorations() != restorations_) {
+    manifest_->await_entry(post_batch(inbox_, awaited_), run_);
+    restorations_ = manifest_->restorations().value_or(restorations_);
+  }
+  awaited_ = {};
 } catch (const std::runtime_error&) {
   return;
 }

@@ -55,9 +55,14 @@ class Recorder {
   std::filesystem::path visits_;
   std::optional<HostManifest> manifest_;
 
-  std::mutex posting_;  // for these two
+  std::mutex posting_;  // for these three
   Batch unposted_;
+  Batch unentered_;
   std::vector<std::filesystem::path> posted_;
+
+  // For update_manifest alone.
+  Batch awaited_;
+  std::uint64_t restorations_ = 0;
 
   // Saves ask for updates by number. After each, the relay is asked for a round.
   std::mutex mutex_;

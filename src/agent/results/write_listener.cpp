@@ -35,6 +35,7 @@ WriteListener::WriteListener(Shape shape, const Member& self, const Instructions
       instructions_(instructions),
       folder_(std::filesystem::weakly_canonical(
           instructions.mode == Mode::kShared ? instructions.site.folder : "/")),
+      collected_(instructions.mode == Mode::kCopied ? real_folder_of(instructions.site) : ""),
       stay_{.machine = self.id, .host = self.domain} {
   checked(::fcntl(pipe_.reading.get(), F_SETFL, O_NONBLOCK), "cannot listen to workers");
   ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
@@ -132,15 +133,25 @@ WriteListener::Worker* WriteListener::worker_of(std::size_t start) {
   return found != workers_.end() && found->second.start == start ? &found->second : nullptr;
 }
 
+void WriteListener::note_deed(Fates::Deeds& deeds, const std::string& path, const Page& page) {
+  if (collected_.empty() || !(lies_in(path, collected_) || lies_in(collected_, path))) return;
+  last_deed_ = std::max<FileTime>(FileTime::clock::now(), last_deed_ + std::chrono::nanoseconds(1));
+  Fates::add(deeds, path, {place_of(page), stay_.machine, page.start, last_deed_});
+}
+
 void WriteListener::hear(const Header& header, const std::string& path) {
   const Page& page = header.page;
   Worker* const worker = worker_of(page.start);
   if (path.empty()) {
     if (worker) worker->awaited_seal = page.seals_asked;
+  } else if (header.kind == Header::Kind::kRemoval) {
+    note_deed(heard_.fates.removals, path, page);
   } else if (path == books_in(folder_)) {
     stay_.has_removed_books = true;
   } else {
-    const Notice notice{header.is_copy ? Place() : place_of(page)};
+    const bool is_copy = header.kind == Header::Kind::kCopy;
+    const Notice notice{is_copy ? Place() : place_of(page)};
+    if (!is_copy) note_deed(heard_.fates.writes, path, page);
     if (lies_in(path, folder_)) heard_.add(path, notice);
     if (worker) worker->unsealed.add(path, notice);
   }

@@ -50,6 +50,7 @@ class WriteListener {
   void extend_visit();
   void read_pipe();
   void hear(const write_notice::Header& header, const std::string& path);
+  void note_deed(Fates::Deeds& deeds, const std::string& path, const write_notice::Page& page);
   Worker* worker_of(std::size_t start);
   bool seal_for_a_worker();
   void seal_in_spare_time(Batch& batch);
@@ -57,7 +58,8 @@ class WriteListener {
 
   const Shape shape_;
   const Instructions& instructions_;
-  const std::filesystem::path folder_;  // what is written outside it is passed over
+  const std::filesystem::path folder_;     // what is written outside it is passed over
+  const std::filesystem::path collected_;  // if it has a manifest
   const Pipe pipe_ = make_pipe();
   Time seals_paid_ = Time::min();  // the run time up to then has been spent. For `listen` alone
 
@@ -69,6 +71,7 @@ class WriteListener {
   std::map<Rank, Worker> workers_;  // of the machine's present seats
   std::string unread_;
   Batch heard_;
+  FileTime last_deed_;
 };
 
 }  // namespace polder::results

@@ -51,12 +51,17 @@ void send_with_page(Message& message) {
   const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDWR);
   if (file < 0) return;
   Page& page = message.header.page;
-  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message)) {
+  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message) &&
+      message.header.kind != Header::Kind::kRemoval) {
     page.has_written = 1;
     ::syscall(SYS_pwrite64, file, &page.has_written, sizeof page.has_written,
               offsetof(Page, has_written));
   }
   ::close(file);
+}
+
+void tell_agent(Header::Kind kind, int file) {
+  if (Message message{.header = {.kind = kind}}; read_path(file, message)) send_with_page(message);
 }
 
 void add_to_list(Message& message) {
@@ -110,8 +115,12 @@ void tell_of_folder(int folder, const char* path) {
   });
 }
 
-void tell_of_copy(int file) {
-  if (Message message{.header = {.is_copy = 1}}; read_path(file, message)) send_with_page(message);
+void tell_of_copy(int file) { tell_agent(Header::Kind::kCopy, file); }
+
+void tell_of_removal(int folder, const char* path) {
+  const char* const collected = std::getenv(kCollectsVariable);
+  if (collected == nullptr || collected[0] == '\0') return;
+  tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
 }
 
 void map_own_page() {

@@ -54,9 +54,11 @@ struct Page {
 
 // The path follows it, with no link in its folders. With no path, it asks for a seal.
 struct Header {
+  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval };
+
   Page page;
   std::uint64_t path_bytes = 0;
-  std::uint64_t is_copy = 0;
+  Kind kind = Kind::kWrite;
 };
 
 // A pipe keeps no longer write in one piece.
@@ -68,6 +70,7 @@ void tell_of_open_file(int file);
 void tell_of_name(int folder, const char* path);
 void tell_of_folder(int folder, const char* path);  // that was made, or found to be there
 void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing
+void tell_of_removal(int folder, const char* path);  // beforehand, so that no crash hides it
 
 // For a worker that has an agent. From then on `own_page` is null only if the agent is out of
 // sight.

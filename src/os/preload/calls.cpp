@@ -329,6 +329,8 @@ char* realpath(const char* path, char* resolved) noexcept {
 
 int renameat2(int from_folder, const char* from, int folder, const char* to,
               unsigned flags) noexcept {
+  polder::write_notice::tell_of_removal(from_folder, from);
+  polder::write_notice::tell_of_removal(folder, to);
   std::array<polder::input_socket::Path, 2> others{};
   if (divert_rename(from_folder, from, folder, to, others))
     return unless_done_before(
@@ -355,6 +357,7 @@ int rename(const char* from, const char* to) noexcept {
 }
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
+  polder::write_notice::tell_of_removal(folder, path);
   const Redirected file(Act::kRemove, folder, path, kRemoves);
   if (file.is_done()) return 0;
   if (flags == AT_REMOVEDIR && is_books(path))  // `rm -r` sees them
@@ -367,6 +370,7 @@ int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
 int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
 
 int remove(const char* path) noexcept {
+  polder::write_notice::tell_of_removal(AT_FDCWD, path);
   const Redirected file(Act::kRemove, path, kRemoves);
   if (file.is_done()) return 0;
   const auto call = [&] { return POLDER_NEXT(remove)(file.path()); };

@@ -48,6 +48,33 @@ void remove_stale_link(const fs::path& folder, const fs::path& name, const FileP
   if (fs::is_symlink(link)) throw std::runtime_error("cannot replace the link " + link.string());
 }
 
+// If it is the copy of a file that the job has removed.
+bool drop_removed_copy(const LauncherManifest& manifest, const std::string& name) {
+  bool is_dropped = false;
+  manifest.change(name, [&](NameSlot& slot) {
+    is_dropped = slot.file && !slot.is_open && !slot.history.winner() &&
+                 slot.history.copied == slot.file && fs::remove(slot.path);
+    if (is_dropped) slot.file.reset();
+  });
+  return is_dropped;
+}
+
+// The job has made a folder of a file's name, or a file of a folder's. All else stays in the way.
+void clear_way(const fs::path& folder, const FilePart& part) {
+  const LauncherManifest manifest(folder, part.job);
+  for (fs::path way = fs::path(part.name).parent_path(); !way.empty(); way = way.parent_path()) {
+    if (stamp_of_link(folder / way).value_or(FileStamp()).is_file())
+      drop_removed_copy(manifest, way);
+  }
+  if (!stamp_of_link(folder / part.name).value_or(FileStamp()).is_folder()) return;
+  for (const ListedFile& file : list_files(folder / part.name, {}).files) {
+    const fs::path name = fs::path(part.name) / file.name;
+    if (!file.links.empty() || !drop_removed_copy(manifest, name)) continue;
+    fs::path way = name.parent_path();
+    while (::rmdir((folder / way).c_str()) == 0 && way != part.name) way = way.parent_path();
+  }
+}
+
 // A rival that was written in place keeps the name: the program may have it open, and its seal may
 // still be on the way. The draft, which is the winner so far, is then kept beside it.
 bool yield_to_rival(NameSlot& slot, const fs::path& draft) {
@@ -193,6 +220,7 @@ void FileReceiver::begin_draft(const FilePart& part) {
   drop_draft();
   const std::string failure = "cannot write " + (folder_ / part.name).string();
   create_directories_durably(folder_);
+  clear_way(folder_, part);
   fs::path folder = folder_;
   auto mode = part.modes.begin();
   std::uint32_t admitted_there = ACCESSPERMS;

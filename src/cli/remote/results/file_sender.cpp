@@ -63,7 +63,17 @@ Site site_of(const Order& order) { return {order.collect, order.scratch, order.m
 FileSender::FileSender(const Order& order, JobRun job, Link link)
     : order_(order), job_(job), link_(std::move(link)), manifest_(site_of(order), job.job) {}
 
+// No update follows a last round, so it has one made if a file has gone since its entry.
 std::string FileSender::run_round(bool is_last) {
+  for (unsigned tries = 1;; ++tries) {
+    std::string failure = try_round(is_last);
+    if (!is_last || gone_.empty() || tries == kTries) return failure;
+    manifest_.await_entry(post_batch(manifest_.inbox(), {}), job_.run);
+  }
+}
+
+std::string FileSender::try_round(bool is_last) {
+  gone_.clear();
   const fs::path sent_file = manifest_.directory() / "sent";
   const std::uint64_t due = manifest_.serial();
   Sent sent;
@@ -78,7 +88,7 @@ std::string FileSender::run_round(bool is_last) {
   // Until this launch has updated it, its entries may speak of files that others have replaced.
   if (manifest.launch != order_.run) return turn_.reset(), "its manifest is of another launch";
   failure_.clear();
-  send_since(is_last ? 0 : sent.serial, manifest);
+  send_since(is_last ? 0 : sent.serial, manifest, is_last);
   sent.serial = manifest.serial;
   if (is_last) sent.in_last_round = manifest.serial;
   if (failure_.empty()) post(sent_file, sent);
@@ -86,7 +96,7 @@ std::string FileSender::run_round(bool is_last) {
   return failure_;
 }
 
-void FileSender::send_since(std::uint64_t serial, const Manifest& manifest) {
+void FileSender::send_since(std::uint64_t serial, const Manifest& manifest, bool is_last) {
   for (const auto& [name, why] : manifest.unreadable) fail(why);
   std::vector<const std::pair<const std::string, Entry>*> due;
   for (const auto& named : manifest.entries) {
@@ -108,6 +118,7 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest) {
     if (next.items.size() == kMostInOffer || named == due.back())
       offer(std::exchange(next, {job_}));
   }
+  if (is_last && !gone_.empty()) fail(gone_ + " is gone");
   Stays stays{job_};
   for (const auto& [machine, stay] : manifest.stays) {
     if (stay.first > serial) stays.stays.push_back(stay.second);
@@ -151,7 +162,7 @@ bool FileSender::try_to_send(const Offer::Item& item) {
   const fs::path path = fs::path(order_.collect) / item.name;
   const std::optional<FileStamp> first = stamp_of(path);
   if (!first && errno != ENOENT && errno != ENOTDIR) fail("cannot read " + path.string());
-  if (!first || !S_ISREG(first->mode)) return true;
+  if (!first || !first->is_file()) return gone_ = path, true;
   FilePart part{.job = job_,
                 .name = item.name,
                 .modified = first->modified,

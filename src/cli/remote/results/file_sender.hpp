@@ -35,7 +35,8 @@ class FileSender {
     Time sent;
   };
 
-  void send_since(std::uint64_t serial, const results::Manifest& manifest);
+  std::string try_round(bool is_last);
+  void send_since(std::uint64_t serial, const results::Manifest& manifest, bool is_last);
   std::optional<results::Arrivals> by_launchers_clock(results::Arrivals arrivals);
   void offer(const Offer& offer);
   bool try_to_send(const Offer::Item& item);
@@ -57,6 +58,7 @@ class FileSender {
   std::size_t unanswered_weight_ = 0;
   std::optional<Duration> launchers_lead_;  // of its folder's clock, over this folder's
   std::string failure_;
+  std::string gone_;  // a file that was wanted
 };
 
 }  // namespace polder::remote

@@ -182,6 +182,7 @@ std::string LauncherResults::find_fault() const try {
   owing.merge(from_0_3::hosts_in_debt(options_.directory, folder, job_->job, stays));
 
   const std::set<std::uint64_t> chain = chain_of(stays, manifest);
+  std::set<std::string> lost;
   std::set<std::string> raced;
   std::set<std::string> overwritten;
   for (const std::string& name : manifest.names()) {
@@ -190,7 +191,10 @@ std::string LauncherResults::find_fault() const try {
       const Version* const winner = slot.history.winner();
       if (!winner || (winner->folder == Version::kInPlace && !slot.file)) return;
       const Finding finding = slot.history.judge(slot.file);
-      if (finding != Finding::kCurrent && finding != Finding::kEdited) owing.insert(winner->host);
+      if (finding != Finding::kCurrent && finding != Finding::kEdited) {
+        owing.insert(winner->host);
+        if (winner->state == Entry::State::kLost) lost.insert(name);
+      }
       if (slot.history.has_race()) raced.insert(name);
       if (slot.history.is_overwritten(chain)) overwritten.insert(name);
     });
@@ -203,10 +207,13 @@ std::string LauncherResults::find_fault() const try {
   const fs::path waiver = manifest.directory() / kWaiverFile;
   if (!owing.empty() && !fs::exists(waiver)) {
     fs::create_directories(manifest.directory());
+    const std::string loss =
+        lost.empty() ? ""
+                     : first_of(lost, folder) + " was changed or removed there by somebody else. ";
     return fmt::format(
-        "some of its results may still be in {} on {}. The same command fetches them from a host "
+        "some of its results may still be in {} on {}. {}The same command fetches them from a host "
         "that is back. To do without them, create the file {}",
-        folder.string(), fmt::join(owing, ", "), waiver.string());
+        folder.string(), fmt::join(owing, ", "), loss, waiver.string());
   }
   if (!overwritten.empty() && !fs::exists(waiver)) {
     return fmt::format(

@@ -8,4 +8,6 @@
 
 **Meanwhile.** Copy the file as the message says, or keep it in a shared folder. Calling it absent would let other programs go on without it in silence.
 
+**Rejected.** To call it absent, and then demand that the next command makes it again. A replay is given the recorded answer, so a crash in between would drop the demand. The command would also run once more than in a calm run. Only a copy in the image gives the calm run's result, and that would put every large input into every save.
+
 **Test.** `test_a_moved_rank_can_unpack_its_input_again` in `tests/mpi/test_mpi_ordeals.py`.

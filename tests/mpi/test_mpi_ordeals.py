@@ -370,12 +370,41 @@ def test_nor_in_a_resume(ordeal):
     assert (ordeal.home / "log").read_text() == "new"
 
 
-@pytest.mark.xfail(strict=True, reason="mpi-moved-rank-lists-and-merges-only-its-newest-files")
-def test_a_command_misses_no_large_file(ordeal):
+@pytest.mark.parametrize("remedy", ["a copy", "a waiver", "a copy over an older version"])
+def test_a_command_misses_no_large_file(ordeal, remedy):
     ordeal.case = "merges_large_parts"
     ordeal.other_disk()
+    if "older" in remedy:
+        (ordeal.home / "part1").write_text("old")
     result = ordeal.finish()
-    assert "part1" in (result.stderr if result.status else result.stdout)
+    assert result.status == 1 and "`ls part* > all`, but this machine lacks part1" in result.stderr
+    assert not (ordeal.home / "all").exists()
+    if remedy == "a waiver":
+        Path(re.search(r"or create (\S+)", result.stderr)[1]).touch()
+    else:
+        shutil.copy2(ordeal.folder / "old/part1", ordeal.home)
+    assert ordeal.answer().strip() == ("part2" if remedy == "a waiver" else "part1 part2")
+
+
+@pytest.mark.parametrize(
+    "command, runs",
+    [
+        ("mkdir -p out && echo 'it is; done' > out/log 2>&1; cp -p 'input' out/", True),
+        ("gzip -9 -c input | wc -c >> size", True),
+        ("cat < out/frame", False),
+        ("echo more >> ./out/../out/frame", False),
+        ("rm -f out/frame", False),
+        ("mv out/ done", False),
+        ("cp -r . ../copy", False),
+        ("sh ../merge", False),
+    ],
+)
+def test_only_a_command_that_is_understood_runs_without_a_large_file(ordeal, command, runs):
+    ordeal.case = "runs_a_command_beside_a_frame"
+    (ordeal.folder / "command").write_text(command)
+    ordeal.other_disk()
+    result = ordeal.finish()
+    assert (result.status, "lacks out/frame" in result.stderr) == (not runs, not runs), result
 
 
 def test_a_replay_on_another_disk_writes_although_the_rank_had_come_to_its_end(ordeal):

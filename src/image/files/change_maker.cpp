@@ -211,7 +211,8 @@ void ChangeMaker::tell_again(const Change& change) {
 
 Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
   find_names(changes);
-  if (changes.front().kind == kCommand) written_.bring_copies();
+  std::vector<std::string> lacking;
+  if (changes.front().kind == kCommand) lacking = written_.bring_all();
   Batch batch(books_, undo_, changes);
   batch.require_no_later_batch(is_replaying);
   Receipt receipt(changes.size());
@@ -229,7 +230,10 @@ Receipt ChangeMaker::make(std::span<Change> changes, bool is_replaying) {
                 change.number != outcome.stamp.notebook)) {
       refuse_command(change, "may have been cut short by a fault");
     } else if (bring_for(change)) {
-      if (change.kind == kCommand && books_.are_kept()) create_unseen(ticket());
+      if (change.kind == kCommand && books_.are_kept()) {
+        if (!stat_unseen(ticket())) written_.require_none_needed(change, lacking);
+        create_unseen(ticket());
+      }
       due.push_back(change);
       outcomes.push_back(&outcome);
     } else if (change.kind != kRemove) {

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "image/files/command_reach.hpp"
 #include "image/files/obstacle.hpp"
 #include "image/files/undoing.hpp"
 #include "os/ipc/write_notice.hpp"
@@ -262,7 +263,10 @@ std::vector<std::string> WrittenFiles::find_vanished() const {
 }
 
 bool WrittenFiles::is_away(const std::string& path, const Stamp& stamp) {
-  if (stat_unseen(path, false)) return false;
+  return !stat_unseen(path, false) && has_missed(path, stamp);
+}
+
+bool WrittenFiles::has_missed(const std::string& path, const Stamp& stamp) {
   const Place place = books_.find(real_path(path, false));
   return stamp.depth <= place.folders_on_mount && !books_.has_had(place.path, stamp);
 }
@@ -283,18 +287,47 @@ std::vector<std::string> WrittenFiles::away_from(const std::string& folder) {
   return names;
 }
 
-void WrittenFiles::bring_copies() {
-  if (!has_moved_) return;
+std::vector<std::string> WrittenFiles::bring_all() {
+  std::vector<std::string> lacking;
+  if (!books_.are_kept()) return lacking;
   for (auto& [path, file] : files_) {
-    if (!file.copy || !is_away(path, file)) continue;
+    if (file.is_here || file.was_written_here ||
+        !file.surveyed.value_or(file.last.after).exists() || !has_missed(path, file.last.stamp))
+      continue;
     const Place place = books_.open(real_path(path));
-    const std::optional<std::string_view> copy = whole_copy(place, file);
-    if (!copy) continue;
-    put_copy(path, file, *copy);
-    place.book->set_has(place.path, file.last.stamp.moment, true);
-    place.book->sync();
-    file.is_here = true;
+    if (stat_unseen(path, false)) {  // an older version, or the user's copy
+      if (!is_made_by_another_rank(place) && !bring(path)) lacking.push_back(path);
+    } else if (const std::optional<std::string_view> copy = whole_copy(place, file)) {
+      put_copy(path, file, *copy);
+      place.book->set_has(place.path, file.last.stamp.moment, true);
+      place.book->sync();
+      file.is_here = true;
+    } else {
+      lacking.push_back(path);
+    }
   }
+  return lacking;
+}
+
+// Before the command begins, as it cannot be run twice, and may remove the parts that it does find.
+void WrittenFiles::require_none_needed(const Change& command, std::vector<std::string> lacking) {
+  if (lacking.empty()) return;
+  const CommandReach reach(command.path, command.text);
+  std::erase_if(lacking, [&](auto& path) { return !reach.may_include(real_path(path)); });
+  const std::string waiver =
+      books_.open(books_.real_path_of(command)).book->file("commands-need-no-absent-file");
+  if (lacking.empty() || stat_unseen(waiver)) return;
+  for (const std::string& path : lacking)
+    create_unseen(mark_of_refusal(books_.open(real_path(path))), O_TRUNC);
+  constexpr std::size_t kMostNamed = 10;
+  const std::size_t named = std::min(lacking.size(), kMostNamed);
+  throw Obstacle(fmt::format(
+      "the program is about to run `{}`, but this machine lacks {}{}, which the rank wrote on "
+      "another disk, and the save holds no copy. Copy those here with their time stamps (cp -p), "
+      "or create {} if no command needs them, and resume. Keep large files in a folder that all "
+      "hosts share",
+      command.text, fmt::join(std::span(lacking).first(named), ", "),
+      named < lacking.size() ? fmt::format(" and {} more", lacking.size() - named) : "", waiver));
 }
 
 // Other ranks may read the file, although this one never looks at it again.

@@ -45,8 +45,10 @@ class WrittenFiles {
   bool bring(const std::string& path, bool follows_link = true);
   // The same for a file or all in a folder. Those that stay away are noted under their new names.
   void bring_to_rename(const std::string& from, const std::string& to);
-  // For a command, which may use any of them: those files that are away, and have a copy.
-  void bring_copies();
+  // For a command, which may use any of them. Returns those that this disk lacks even so.
+  std::vector<std::string> bring_all();
+  // Throws UsageError if it may use one of those, unless the user has said that none does.
+  void require_none_needed(const Change& command, std::vector<std::string> lacking);
   std::vector<std::string> away_from(const std::string& folder);  // their names
   void note_here(const std::string& path) { files_[path].is_here = true; }
   bool was_written_on_this_disk(const std::string& path, std::uint64_t identity);
@@ -88,6 +90,7 @@ class WrittenFiles {
   void drop_copy(File& file);
   void bring_folder(const std::string& folder, Stamp stamp);
   void bring_link(const Finding& link);
+  bool has_missed(const std::string& path, const Stamp& stamp);  // this disk, that change
   bool is_away(const std::string& path, const Stamp& stamp);
   bool is_away(const std::string& path, const File& file);
   void repeat_removals();

@@ -114,6 +114,12 @@ void merges_large_parts() {
   if (rank == 0) put("part2", "b"), must(std::system("ls part* > all") == 0), say(get("all"));
 }
 
+void runs_a_command_beside_a_frame() {
+  if (rank == 0) mkdir("out", 0700), put("out/frame", std::string(2 << 20, 'a'));
+  gate("fault");
+  if (rank == 0) std::system(get("../command").c_str());
+}
+
 void overwrites_as_fortran_does() {
   const int file = open("large", O_RDWR | O_CREAT, 0600);
   if (rank == 0) put(file, "head"), must(ftruncate(file, 4) == 0);
@@ -486,6 +492,7 @@ int main(int count, char** words) {
                    CASE(finds_its_folder_made),
                    CASE(merges_its_parts),
                    CASE(merges_large_parts),
+                   CASE(runs_a_command_beside_a_frame),
                    CASE(overwrites_as_fortran_does),
                    CASE(renames_its_folder),
                    CASE(passes_on_a_variable),

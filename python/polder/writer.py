@@ -20,6 +20,7 @@ import numpy as np
 
 from polder import _core, buffers, constants, containers, files, kinds, makers, objects, structs
 from polder.changes import Change, change_between
+from polder.doubles import Doubles
 from polder.early_parts import Call, EarlyParts
 from polder.lost import NO_WAY, Lost
 from polder.paths import Path, Paths, is_ordered, pairs_in
@@ -65,6 +66,7 @@ class Writer(pickle.Pickler):
         self.imported: Optional[Paths] = None  # within the modules that the loop has imported
         self.name = ""  # of the variable that is being written
         self._early = EarlyParts(now)
+        self._doubles = Doubles(now)
         self._lost: Optional[Lost] = None  # for a part of it that cannot be made again
 
     def write(self, where: Path | list[Any], name: str, change: object) -> None:
@@ -298,7 +300,7 @@ class Writer(pickle.Pickler):
             thing, (tuple, np.ndarray, np.generic, np.dtype)
         ):
             return NotImplemented
-        reduced: Any = thing.__reduce_ex__(5)
+        reduced: Any = self._doubles.reduce(thing)
         if isinstance(reduced, str):
             return NotImplemented
         make, arguments, state = (*reduced, None)[:3]

@@ -446,15 +446,29 @@ def test_an_object_ends_when_the_program_drops_it(run_script, inside, after, pri
     assert (result.status, result.stdout) == (0, printed + "\n"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a save asks the living object for its state")
-def test_no_closure_is_built_from_later_in_its_superstep(stop_and_resume):
-    body = """
+@pytest.mark.parametrize(
+    "held, read, change",
+    [
+        ("gain", "", "tuned.__init__(2)"),
+        ("{0: [gain]}", "[0][0]", "tuned.held[0][0] = 2"),
+        ("([gain],)", "[0][0]", "tuned.held = ([2],)"),
+        ("np.array([gain])", "[0]", "tuned.held[0] = 2"),
+        ("Box(gain)", ".gain", "tuned.held.gain = 2"),
+        ("Box(gain)", ".gain", "tuned.held = Box(2)"),
+    ],
+)
+def test_no_closure_is_built_from_later_in_its_superstep(stop_and_resume, held, read, change):
+    body = f"""
+        class Box:
+            def __init__(self, gain):
+                self.gain = gain
+
         class Filter:
             def __init__(self, gain):
-                self.gain, self.apply = gain, lambda: gain
+                self.held, self.apply = {held}, lambda: gain
 
             def __reduce__(self):
-                return Filter, (self.gain,)
+                return Filter, (self.held{read},)
 
         tuned, total = None, 0
         for year in job.supersteps(2):
@@ -462,10 +476,33 @@ def test_no_closure_is_built_from_later_in_its_superstep(stop_and_resume):
                 tuned = Filter(1)
                 continue
             total += tuned.apply()
-            tuned.__init__(2)
+            {change}
     """
     result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + "        job.print(total)")
     assert (result.status, result.stdout) == (0, "1\n" * 2), result.stderr
+
+
+def test_a_closure_from_setstate_shares_the_parts_of_its_object(stop_and_resume):
+    body = """
+        class Counter:
+            def __getstate__(self):
+                return {"gain": self.gain, "log": self.log}
+
+            def __setstate__(self, state):
+                self.gain, self.log = gain, log = state["gain"], state["log"]
+                self.count = lambda: log.append(gain * len(log))
+
+        for year in job.supersteps(2):
+            if year.number == 0:
+                counter = Counter()
+                counter.__setstate__({"gain": 3, "log": [7]})
+                continue
+            counter.count()
+            counter.gain = 5
+    """
+    end = "        job.print(counter.log)"
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
+    assert (result.status, result.stdout) == (0, "[7, 3]\n" * 2), result.stderr
 
 
 def test_a_dropped_nest_of_lists_takes_no_deep_stack(run_script):

@@ -18,6 +18,9 @@ void load_saved_pages(Worker& worker);
 // As from_worker::Unprinted.
 void tell_of_unprinted(Worker& worker, std::string_view text, bool is_all);
 
+// Several times a second, while the worker waits for a command. It then does not count as hung.
+void tell_of_command(Worker& worker);
+
 // Fails the job over something that the user can mend, and then resume it.
 void report_obstacle(Worker& worker, std::string_view message);
 

@@ -150,6 +150,12 @@ struct HasStencil {
   POLDER_NO_FIELDS
 };
 
+// The worker waits for a command of its program, and so does not hang. It says this again and
+// again.
+struct AwaitsCommand {
+  POLDER_NO_FIELDS
+};
+
 // For people, not for the protocol. Sent about twice a second, and before Done.
 struct Account {
   TimeSpent spent;
@@ -292,7 +298,7 @@ using FromWorker =
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
                  from_worker::Footprint, from_worker::Observed, from_worker::Reveal,
                  from_worker::Addendum, from_worker::AwaitCauses, from_worker::SawSeats,
-                 from_worker::HasStencil, from_worker::Unprinted>;
+                 from_worker::HasStencil, from_worker::Unprinted, from_worker::AwaitsCommand>;
 using ToWorker =
     std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt,
                  to_worker::RoomToSave, to_worker::Demand, to_worker::CausesSynced>;

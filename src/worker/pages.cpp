@@ -27,6 +27,10 @@ void tell_of_unprinted(Worker& worker, std::string_view text, bool is_all) {
       from_worker::Unprinted{std::string(text), is_all});
 }
 
+void tell_of_command(Worker& worker) {
+  dynamic_cast<worker::Worker&>(worker).agent_.send(from_worker::AwaitsCommand{});
+}
+
 std::optional<std::vector<std::byte>> last_observed(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).observer_.last();
 }

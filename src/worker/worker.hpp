@@ -135,6 +135,7 @@ class Worker : public core::Worker {
   friend bool core::is_on_way_back_in(core::Worker& worker);
   friend void core::keep_pages_in_saves(core::Worker&, std::function<std::vector<Bytes>()>);
   friend void core::load_saved_pages(core::Worker& worker);
+  friend void core::tell_of_command(core::Worker& worker);
   friend void core::tell_of_unprinted(core::Worker& worker, std::string_view text, bool is_all);
   friend std::optional<std::vector<std::byte>> core::next_observed(core::Worker& worker);
   friend std::optional<std::vector<std::byte>> core::last_observed(core::Worker& worker);

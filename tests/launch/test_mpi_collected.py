@@ -92,10 +92,6 @@ def test_a_folder_is_not_renamed_without_the_files_on_a_lost_host(lab, launch):
     assert job.finish().status == 1 and "goes on with results/draft/frame" in job.stderr
 
 
-# Not strict, as a slow start makes the watch for hangs more patient.
-@pytest.mark.xfail(
-    strict=False, reason="mpi-command-of-over-two-minutes-still-fails-in-unshared-folders"
-)
 def test_a_long_command_needs_no_shared_folder(lab, launch):
     assert results_of(lab, launch("run_a_long_command", more=["--hung-after", "2"])) == {}
 

@@ -1,5 +1,6 @@
 """Small MPI programs, each of which meets one fault at a gate."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -426,6 +427,11 @@ def test_a_mapping_does_not_keep_a_script_from_running(ordeal):
     assert ordeal.answer() == "0"
 
 
+def group_of(pid):
+    with contextlib.suppress(ProcessLookupError):
+        return os.getpgid(pid)
+
+
 def product_of(ordeal):
     path = ordeal.home / "product"
     return path.read_text() if path.exists() else ""
@@ -441,6 +447,8 @@ def test_a_command_outlives_its_worker(ordeal, ending):
     ordeal.open("start")
     wait_until(lambda: product_of(ordeal), "the command")
     if "hangs" in ending:
+        workers, group = job.processes(b"POLDER_CHANNEL="), status["machines"][0]["pid"]
+        signal_processes([each for each in workers if group_of(each) == group], signal.SIGSTOP)
         job.wait_for(lambda status: status["pods"] and status["pods"][0]["rollbacks"], "a rollback")
     else:
         job.launcher.kill()

@@ -107,7 +107,8 @@ long ChangeMaker::make_one(const Change& change) {
       return or_error(::symlink(text, path));
     case kCommand:
       if (!books_.are_kept()) return run_command(change);
-      if (const std::optional<long> status = run_command(change, ticket())) return *status;
+      if (const std::optional<long> status = run_command(change, ticket(), books_.worker()))
+        return *status;
       refuse_command(change, "may have been cut short by a fault");
     default:
       // The program has been told that this succeeded.

@@ -17,6 +17,7 @@
 #include "os/files/files.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "polder/error.hpp"
+#include "polder/pages.hpp"
 
 namespace polder::image {
 namespace {
@@ -27,6 +28,7 @@ constexpr std::string_view kBegun = " ";
 constexpr std::size_t kHeadBytes = 16;
 constexpr const char* kUnheard = ".unheard";
 constexpr int kAnswerDescriptor = 3;
+constexpr int kSignOfLifeGapMs = 250;
 constexpr std::size_t kPipeBytes = 1 << 16;
 
 struct Pipe {
@@ -177,11 +179,14 @@ long run_command(const Change& command) {
   return status_at_end_of(spawn(shell_for(command.path, command.text)));
 }
 
-std::optional<long> run_command(const Change& command, const std::string& ticket) {
+std::optional<long> run_command(const Change& command, const std::string& ticket,
+                                core::Worker& worker) {
   Pipe answer;
   status_at_end_of(spawn(
       {"/proc/self/exe", kMinderOption, ticket.c_str(), command.path.c_str(), command.text.c_str()},
       std::exchange(answer.to, {}), {kAnswerDescriptor}));
+  for (pollfd source{answer.from.get(), POLLIN}; ::poll(&source, 1, kSignOfLifeGapMs) <= 0;)
+    core::tell_of_command(worker);
   const std::string text = answer.read();
   return text.size() > kBegun.size() ? std::optional(std::stol(text)) : std::nullopt;
 }

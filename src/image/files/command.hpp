@@ -22,7 +22,8 @@ void tell_of_unheard_commands(Notebooks& books);
 std::string name_of_ticket(const Author& author);
 
 // The command's status, or none if it was begun and cut short. An empty file is a fresh ticket.
-std::optional<long> run_command(const Change& command, const std::string& ticket);
+std::optional<long> run_command(const Change& command, const std::string& ticket,
+                                core::Worker& worker);
 long run_command(const Change& command);  // with no minder, for a program that runs by itself
 
 // The minder's `main`.

@@ -28,6 +28,7 @@ class Notebooks {
   Notebooks(Job& job, std::function<Moment()> now);
 
   const Author& author() const { return author_; }
+  core::Worker& worker() const { return worker_; }
   bool are_kept() const { return author_.job != 0; }
 
   // In a new process, before it looks at any file. This and all calls that meet a notebook first

@@ -33,6 +33,9 @@ void HangWatch::think(const Orders& orders) {
     has_an_idle_seat_ = has_an_idle_seat_ || !busy;
     const Stretch fresh{workers.spread().slowest.ordinal(), context_.now};
     Stretch& stretch = stretches_.try_emplace(seat, fresh).first->second;
+    // A command runs to its end whatever becomes of its worker, so a second try would only wait.
+    if (stretch.signs_of_life != workers.signs_of_life())
+      stretch = {stretch.ordinal, context_.now, stretch.is_the_start, {}, workers.signs_of_life()};
     // Loading may take minutes, and says nothing of a superstep.
     JobDecisions& decisions = context_.decisions;
     Duration& longest = stretch.is_the_start ? decisions.longest_start : decisions.longest_step;
@@ -40,8 +43,11 @@ void HangWatch::think(const Orders& orders) {
       // If it still waits in the same round, its readers have only stopped asking.
       if (stretch.ordinal != fresh.ordinal || !is_in_a_round(workers, settings.shape))
         note_length(context_.now - stretch.began, longest);
-      stretch = {fresh.ordinal, context_.now,
-                 stretch.is_the_start && stretch.ordinal == fresh.ordinal};
+      stretch = {fresh.ordinal,
+                 context_.now,
+                 stretch.is_the_start && stretch.ordinal == fresh.ordinal,
+                 {},
+                 stretch.signs_of_life};
       continue;
     }
     const Position& position = workers.position_of(*busy);

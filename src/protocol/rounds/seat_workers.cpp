@@ -125,6 +125,8 @@ std::optional<Image> SeatWorkers::take(Rank rank, FromWorker message) {
     worker = {done->position, true};
   } else if (auto* ahead = std::get_if<from_worker::Ahead>(&message)) {
     worker.ahead = std::move(ahead->position);
+  } else if (std::holds_alternative<from_worker::AwaitsCommand>(message)) {
+    ++signs_of_life_;
   } else if (const auto* fail = std::get_if<from_worker::Fail>(&message)) {
     context_.conclude_failed(*fail);
   }

@@ -45,6 +45,7 @@ class SeatWorkers {
 
   bool has_ended(Rank rank) const { return workers_.at(ranks_.offset(rank)).ended; }
   const Position& position_of(Rank rank) const { return workers_.at(ranks_.offset(rank)).position; }
+  std::uint64_t signs_of_life() const { return signs_of_life_; }  // of workers that await commands
   Spread spread() const;
   Condition condition() const;
   Burden burden() const { return saves_.burden(); }
@@ -72,6 +73,7 @@ class SeatWorkers {
   SeatLog log_;
   SeatSaves saves_{context_, log_, ranks_.count};
   std::vector<Worker> workers_;
+  std::uint64_t signs_of_life_ = 0;
   std::uint64_t started_at_ = 0;  // these two are ordinals of positions
   std::optional<std::uint64_t> changed_files_at_;
   std::optional<std::vector<input::WorkerSaid>> set_aside_;

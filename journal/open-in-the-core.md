@@ -12,6 +12,7 @@ Most tests are in `tests/faults/test_open_core.py`. The causes come from reading
 | Lines repeat when their printer dies | a print and its mark are two acts | `test_no_line_repeats_when_its_printer_dies` |
 | A superstep that hangs twice is waited for | it may be long work | `test_a_superstep_that_hangs_twice_is_given_up` |
 | [A read on demand waits for its owner](bugs/read-of-an-array-on-demand-waits-for-its-crashed-owner.md) | the cells are nowhere else | `test_an_array_on_demand_is_read_while_its_owner_is_dead` |
+| [A congested link evicts a sound machine](bugs/congested-link-evicts-a-sound-machine.md) | a connection that stalls looks like a crash | `test_full_links_evict_nobody` |
 | A resume replays the value that failed the job | a printed line may rest on it | `test_a_resume_observes_afresh_what_has_failed_the_job` |
 | A failed resume upgrades old records | a run is recorded before its workers start | `test_a_failed_resume_leaves_the_old_records_as_they_are` |
 | A power cut in [the first moment](one-chain.md#the-first-moment) needs `--without-majority` | blank disks may be spares beyond a cut | `Planner.LetsTheSameHostsBeginAgainAfterAPowerCutInTheFirstMoment` |

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from faults.injuries import polder, wait_until_whole
-from local_cluster import program, wait_until
+from local_cluster import program, run, wait_until
 from scripted import PYTHON_ENV, script
 
 OPEN = pytest.mark.xfail(strict=True, reason="open")
@@ -91,6 +91,29 @@ def test_an_array_on_demand_is_read_while_its_owner_is_dead(start_job, tmp_path)
     )
     wait_until((tmp_path / "frozen").exists, "the owner's end")
     wait_until(lambda: "has read" in job.stderr, "the read", seconds=5)
+
+
+@SOMETIMES
+def test_full_links_evict_nobody(start_job, network, tmp_path):
+    hosts = network.add_hosts(6)
+    run(program("polder"), "keygen", tmp_path / "key")
+    join = ",".join(host.address for host in hosts[:3])
+    options = f"--shape 48 --machines 6 --join {join} --key {tmp_path / 'key'}"
+    command = [program("bulky"), "box", 1500, 1000]
+    agents = []
+    for host in hosts:
+        host.feed("tc qdisc add dev eth0 root tbf rate 5mbit burst 16k latency 50ms".split())
+        folder = tmp_path / host.address
+        agents.append(start_job(options, *command, directory=folder, prefix=host.prefix))
+
+    def faults():
+        return [event for agent in agents for event in agent.events() if event["kind"] == "fault"]
+
+    def has_got_on():
+        return (agents[0].status() or {}).get("superstep", 0) >= 5
+
+    wait_until(lambda: faults() or has_got_on(), "five supersteps", seconds=20)
+    assert not faults()
 
 
 @SOMETIMES

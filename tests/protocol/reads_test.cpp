@@ -20,8 +20,8 @@ class ReadsOfASilentMachine : public testing::Test {
     context_.effects.clear();
   }
 
-  std::string read(Rank reader) {
-    reads_.begin(reader, {{{.owner = Rank{6}, .level = kJobLevel, .spans = {{0, 8}}}}});
+  std::string read(Rank reader, std::uint64_t bytes = 8) {
+    reads_.begin(reader, {{{.owner = Rank{6}, .level = kJobLevel, .spans = {{0, bytes}}}}});
     return take_queried();
   }
 
@@ -68,6 +68,15 @@ TEST_F(ReadsOfASilentMachine, SpendNoTryOnItOnceItHasLongBeenSilent) {
   for (int late = 0; late < 3; ++late) EXPECT_EQ(wait(5 * kPatience), "m4");
   context_.post.accept({.from = machine(3), .to = machine(0).id, .message = Pulse{}});
   EXPECT_EQ(wait(5 * kPatience), "m3");
+}
+
+TEST_F(ReadsOfASilentMachine, AreNotRepeatedWhileTheirAnswersMayBeArriving) {
+  EXPECT_EQ(read(Rank{0}, 2 * kMaxSmallFrameBytes), "m3");
+  for (int notices = 0; notices < 10; ++notices) {
+    context_.post.note_inflow(machine(3).address);
+    EXPECT_EQ(wait(kFlowNoticeGap), "");
+  }
+  EXPECT_EQ(wait(2 * kFlowNoticeGap), "m4");
 }
 
 TEST_F(ReadsOfASilentMachine, GoBackToItOnceItSpeaks) {

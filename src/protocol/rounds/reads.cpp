@@ -141,7 +141,7 @@ Duration Reads::patience_for(const Part& part) const {
 // A large answer is not asked for again while it may be among the bytes that are coming.
 bool Reads::is_arriving(const Part& part) const {
   return context_.post.waits().has_inflow(part.asked_at) &&
-         lane_for(size_of(part.query.lookups).bytes) == Lane::kBulk;
+         size_of(part.query.lookups).bytes > kMaxSmallFrameBytes;
 }
 
 void Reads::receive(MachineId from, Answer answer) {

@@ -80,7 +80,7 @@ So a superstep that changes a file costs 0.3 to 0.5 ms more, for two appends and
 - A rename is not taken back if its source's name is used again, as in a rotation. An open shadow does not follow such a rename either. Both are from reading.
 - Notes that a user has deleted are not missed, and saves of 0.4.0 have none. The way back then writes every file again, as 0.4.0 did.
 - The C library's `glob` and `fdopendir` list a real folder without the shadows in it.
-- Bytes that are written through a descriptor or a mapping after a boundary [are not heard](bugs/replay-repeats-unheard-edits.md).
+- Bytes that are written through a mapping or a stream of C after a boundary [are not heard](bugs/replay-repeats-unheard-edits.md).
 - A worker that has started again reads all agents' files in a notebook, at its first change there. If each of 4,096 machines writes plain files to one mount, a resume thus opens 16 million. Merging them as a run ends would mend that.
 - A value that was observed afresh, and then a second crash before the write that uses it, leaves the note of the first execution in force.
 - None of this has run on NFS. It relies only on a closed file being visible to the next opening, and on a listing showing a file that was closed before it began.

@@ -18,9 +18,15 @@ void describe_next_element(Worker& worker, std::string description);
 // superstep's views have ended, and holds what that returns. It may throw UsageError.
 void keep_in_saves(Worker& worker, std::function<std::string()> fill);
 
+struct FlushedFiles {
+  std::set<int> flushed;  // a restart puts them back at their saved places
+  std::set<int> packed;   // a compressor writes to them, whose state no save holds
+};
+
 // For a language whose files have buffers of their own. Of the descriptors that it is given,
-// `flush` flushes and returns those of its files. A restart puts them back at their saved places.
-void flush_before_saves(std::set<int> (*flush)(const std::set<int>& descriptors));
+// `flush` flushes and returns those of its files.
+using FlushFiles = FlushedFiles (*)(const std::set<int>& descriptors);
+void flush_before_saves(FlushFiles flush);
 
 // What `fill` gave for the save that this worker starts from. None if that save had no `fill`.
 std::optional<std::string> saved_blob(Worker& worker);

@@ -1,12 +1,16 @@
-# A Fortran file's head cuts off its saved rows
+# A Fortran file's head cut off its saved rows
 
-**Open.** Found by independent testing of recent fixes, by a model. 0.4.0 loses them too.
+**Found by** independent testing of recent fixes, by a model. 0.4.0 loses them too.
 
-**How it shows.** A unit is opened with no `status=`, and gets a head before the loop and a row in each superstep. After a crash or a resume, the rows before the save are gone, with status 0.
-So are those of a unit that a `write` in the loop opens, such as `fort.20`. A `backspace` over a saved record doubles a row.
+**How it showed.** A unit was opened with no `status=`, and got a head before the loop and a row in each superstep. After a crash or a resume, the rows before the save were gone, with status 0.
+So were those of a unit that a superstep opens, of one with stream access, and of a table that code before the loop blanks in place. A bare descriptor wrote its next rows over the first.
 
-**Cause.** The opening does not empty the file, so `Judge::is_saved` gives the way back no shadow. gfortran then cuts the file off behind the head.
+**Cause.** The opening does not empty the file, so the way back got no shadow, and gfortran cut the file off behind the head. Saves held no place for the other three.
 
-**Idea.** A shadow for such openings too. That was not tried, since it would also divert databases that stay open.
+**Fix.** The way back edits a shadow if supersteps have written the file (`Judge::keeps_from_edit`). A file that is too large for one is not shortened.
+Saves hold the places of stream units, and of descriptors that never seek. A restart connects a numbered unit again.
+Databases are left out, since a shadow would part them from their locks. So are files that were only read, since Fortran opens its inputs in the same way.
 
-**Test.** `test_open_streams_go_on_from_a_save[fortran-unknown]`, an expected failure.
+**Cost.** A restart copies each such file of up to 64 MiB.
+
+**Test.** `test_open_streams_go_on_from_a_save`, and the habits `blanks_a_table_in_place` and `writes_rows_through_a_descriptor`.

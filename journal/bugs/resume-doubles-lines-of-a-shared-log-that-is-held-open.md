@@ -1,9 +1,20 @@
-# A resume doubles lines of a shared log that is held open
+# A restart doubled the lines of a log that is held open, or that one pod writes
 
-**Open.** Found by independent testing of recent fixes, by a model. 0.4.0 doubles them too.
+**Found by** independent testing of recent fixes, by a model. 0.4.0 doubles them too.
 
-**How it shows.** One rank holds the log open when the job is killed. The resume repeats that rank's lines since the save, and another pod's line from before the loop.
+**How it showed.** A crash or a resume repeated the lines since the save, and those from before the loop. `tell()` on the log was wrong from then on.
 
-**Cause, by reading.** `Judge::holds_append` trusts no note of a holder, as it cannot tell what was still buffered.
+**Cause.** Only closed appends to a log of several pods were known as made. Nothing told how much an open stream had written, and Fortran's appends by a seek counted as edits.
 
-**Test.** `test_a_resume_doubles_no_line_of_a_log_that_is_held_open`, an expected failure.
+**Fix.** The agent keeps a tally of what each rank appends, and notes it at each write and each save. A replay leaves out writes until it has reached the earlier tally. Text counts in lines, so a line may hold a time.
+A closed append goes to a shadow, which for a rank's own log is the file as it was. An opening that only wrote at the file's end counts as an append.
+
+| rejected | why |
+|---|---|
+| cut the log back to its saved size | other workers and other jobs may have appended to it |
+| leave out the lines that the log already has | ranks may write equal lines, and times differ |
+| note the supersteps that have written | a buffer is emptied at other places in a replay, and an unfinished superstep has no note |
+
+**Cost.** Each `write` to a file that is open to append waits for the agent and its note. A replay copies a rank's own log once, if it has up to 64 MiB or is opened to read too.
+
+**Test.** The habits from `logs_alone` to `holds_logs_of_c` in `tests/faults/file_habits.py`, and `test_a_log_with_times_gets_each_line_once`. [Some appends are still unheard](replay-doubles-appends-that-nobody-hears.md).

@@ -7,10 +7,9 @@ Release 0.4.0 lost them too, but noticed unless the save lay within a write.
 
 **Cause:** The way back removed the store again. Chunks have no notes, so they went. `.zarray` had one, and stayed, so the frames seemed to be there.
 
-**Fix:** The way back removes no file or folder of an array whose writers have left their notes.
+**Fix:** The way back removes no file or folder of an array whose `.progress` names this job.
+The first fix asked the writers' notes, which a save of 0.4.0 lacks.
 
-**Cost:** Each removal on the way back looks through the notes of its folder.
+**Cost:** Each removal on the way back reads that file, and a folder's removal looks through the folder.
 
 **Test:** `tests/languages/test_moved_stores.py`.
-
-A save of 0.4.0 has no notes, so its resume still removes the store.

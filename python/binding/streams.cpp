@@ -35,20 +35,34 @@ int descriptor_of(py::object file, const py::module_& io) try {
   return -1;  // it is closed or detached
 }
 
+// The standard library's compressed files have a class in common.
+int descriptor_beneath(const py::object& file) try {
+  const py::dict modules = py::module_::import("sys").attr("modules");
+  for (const char* name : {"_compression", "compression._common._streams"}) {
+    if (modules.contains(name) && is_a(file, modules[name].attr("BaseStream")) &&
+        file.attr("writable")().cast<bool>())
+      return file.attr("fileno")().cast<int>();
+  }
+  return -1;
+} catch (const py::error_already_set&) {
+  return -1;  // it is closed, or writes to memory
+}
+
 }  // namespace
 
-std::set<int> flush_files(const std::set<int>& descriptors) {
-  std::set<int> flushed;
-  if (Py_IsInitialized() == 0) return flushed;
+core::FlushedFiles flush_files(const std::set<int>& descriptors) {
+  core::FlushedFiles files;
+  if (Py_IsInitialized() == 0) return files;
   const py::gil_scoped_acquire lock;  // a stencil runs without it
   try {
     const py::module_ io = py::module_::import("_io");
     for (const py::object& object : instances_of(io.attr("_IOBase"))) {
       const int descriptor = descriptor_of(object, io);
+      if (descriptor < 0) files.packed.insert(descriptor_beneath(object));
       if (!descriptors.contains(descriptor)) continue;
       try {
         object.attr("flush")();
-        flushed.insert(descriptor);
+        files.flushed.insert(descriptor);
       } catch (const py::error_already_set& error) {
         if (!error.matches(PyExc_ValueError)) throw;  // or another thread has just closed it
       }
@@ -56,7 +70,7 @@ std::set<int> flush_files(const std::set<int>& descriptors) {
   } catch (const py::error_already_set& error) {
     throw UsageError(std::string("a save cannot flush an open file: ") + error.what());
   }
-  return flushed;
+  return files;
 }
 
 }  // namespace polder::python

@@ -320,6 +320,96 @@ def logs_on_both_sides_of_the_fault(out: Path, now: Moment, rank: int) -> None:
         append(out / "log", "again")
 
 
+@habit
+def logs_alone(out: Path, now: Moment, rank: int) -> None:
+    """Each line tells where it stands."""
+    if rank == 3:
+        with (out / "log").open("a") as log:
+            print(now, log.tell(), file=log)
+        if isinstance(now, int):
+            assert (out / "log").read_text().splitlines()[-1].startswith(f"{now} ")
+        if now != 7:  # see test_library_files.py
+            subprocess.run(f"echo {now} >>by-shell", shell=True, check=True, cwd=out)
+        file = os.open(out / "by-seek", os.O_RDWR | os.O_CREAT)
+        os.write(file, f"{now} {os.lseek(file, 0, os.SEEK_END)}\n".encode())
+        os.close(file)
+
+
+@habit
+def logs_with_its_mates(out: Path, now: Moment, rank: int) -> None:
+    if rank >= 3:
+        append(out / "log", "the same line")
+
+
+@habit
+def holds_its_logs(out: Path, now: Moment, rank: int) -> None:
+    for name, buffering in (f"lines-{rank}", 1), (f"blocks-{rank}", 16), ("of-all", 1):
+        if now == "before":
+            streams[out / name / str(rank)] = (out / name).open("a", buffering)
+        log = streams[out / name / str(rank)]
+        print(*(["the same line"] if name == "of-all" else [now, "." * 3000]), file=log)
+        if name.startswith("lines"):
+            print(log.tell(), file=log)
+        if now == "after":
+            log.close()
+
+
+@habit
+def holds_logs_of_c(out: Path, now: Moment, rank: int) -> None:
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    for path in out / f"flushed-{rank}", out / f"filled-{rank}":
+        if now == "before":
+            open_files[path] = libc.fopen(bytes(path), b"a")
+        log = ctypes.c_void_p(open_files[path])
+        libc.fputs(f"{now} {'.' * 1500 * ('filled' in path.name)}\n".encode(), log)
+        if "flushed" in path.name:
+            libc.fflush(log)
+        if now == "after":
+            libc.fclose(log)
+
+
+@habit
+def writes_rows_through_a_descriptor(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == ("before", 3):
+        open_files[out] = os.open(out / "rows", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    if rank == 3:
+        os.write(open_files[out], f"{now}\n".encode())
+
+
+@habit
+def blanks_a_table_in_place(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == ("before", 3):
+        edit(out / "table", 0, "." * 8, os.O_CREAT)
+    if isinstance(now, int) and rank == 3:
+        edit(out / "table", now, now)
+
+
+@habit
+def writes_over_each_other_through_open_files(out: Path, now: Moment, rank: int) -> None:
+    path = out / str(rank)
+    if now == "before":
+        open_files[path] = os.open(out / "table", os.O_RDWR | os.O_CREAT)
+    if (now, rank) == (4, 3):
+        os.pwrite(open_files[path], b"3333333", 0)
+    if (now, rank) == (5, 0):
+        os.pwrite(open_files[path], b"0000", 1)
+    if (now, rank) == (6, 4):
+        os.pwrite(open_files[path], b"444", 3)
+    if (now, rank) == (7, 1):
+        edit(out / "table", 4, 1)
+
+
+@habit
+def empties_its_open_log(out: Path, now: Moment, rank: int) -> None:
+    if (now, rank) == ("before", 3):
+        streams[out] = (out / "log").open("a", 1)
+    if (now, rank) == (5, 3):
+        streams[out].truncate(0)
+    if rank == 3:
+        print(now, file=streams[out])
+
+
 def act(names: Iterable[str], out: Path, now: Moment, rank: int) -> None:
     for name in names:
         HABITS[name](out / name, now, rank)

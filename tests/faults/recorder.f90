@@ -5,7 +5,7 @@ program recorder
   type(polder_step) :: step
   integer :: unit, rows, rain
   integer :: hour, hours_read = 0
-  character(9) :: name, way
+  character(9) :: name, way, rows_name
   logical :: may_go
 
   call polder_start()
@@ -13,8 +13,21 @@ program recorder
   open (newunit=unit, file=name, status='replace', access='direct', form='formatted', recl=1)
   write (name, '(a, i1)') 'rows-', polder_rank()
   call get_command_argument(1, way)
-  open (newunit=rows, file=name, status=way)
-  write (rows, '(a)') 'head'
+  rows_name = name
+  select case (way)
+  case ('stream')
+    open (newunit=rows, file=name, access='stream', form='formatted')
+  case ('append')
+    open (newunit=rows, file=name, position='append')
+  case ('reopened')
+    open (newunit=rows, file=name)
+  case ('late')
+    rows = 20
+  case default
+    open (newunit=rows, file=name, status=way)
+  end select
+  if (way /= 'late') write (rows, '(a)') 'head'
+  if (way == 'reopened') close (rows)
   open (newunit=rain, file='rain')
   step = polder_loop(6)
   do while (polder_next(step))
@@ -24,7 +37,19 @@ program recorder
       read (rain, *) hour
       hours_read = hours_read + 1
     end do
+    if (way == 'late' .and. step%number == 0) then
+      open (rows, file=rows_name)
+      write (rows, '(a)') 'head'
+    end if
+    if (way == 'reopened') open (newunit=rows, file=rows_name, position='append')
     write (rows, '(i1)') hour
+    if (way == 'unknown' .and. step%number == 4) then
+      backspace (rows)
+      backspace (rows)
+      write (rows, '(i1)') hour - 1, hour
+    end if
+    if (way == 'reopened') close (rows)
+    if (step%number == 5) call execute_command_line('touch arrived-'//rows_name)
     do while (step%number == 5)
       inquire (file='go', exist=may_go)
       if (may_go) exit
@@ -32,6 +57,6 @@ program recorder
     end do
   end do
   close (unit)
-  close (rows)
+  if (way /= 'reopened') close (rows)
   call polder_finish()
 end program

@@ -13,12 +13,8 @@ from languages.test_fortran import build
 from local_cluster import BUILD, SANITIZER, run, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
-HABITS = [name for name in file_habits.HABITS if name != "holds_a_shared_log"]
-# A resume makes such appends since its save again.
-RESUMABLE = [name for name in HABITS if name != "appends_by_a_seek"]
+HABITS = list(file_habits.HABITS)
 FILLING = ["fills_its_own_file", "clears_old_frames", "holds_a_file_that_is_renamed"]
-HEAD_CUTS = pytest.mark.xfail(strict=True, reason="fortran-head-cuts-off-the-saved-rows")
-MOVE_HIDES = pytest.mark.xfail(strict=True, reason="moved-ofstream-loses-its-saved-rows")
 
 
 def contents(folder):
@@ -97,7 +93,7 @@ def test_through_crashes(trial, pods):
 
 
 def test_through_a_resume_and_a_crash(trial):
-    trial.prepare(RESUMABLE)
+    trial.prepare(HABITS)
     trial.start()
     trial.job.kill()
     trial.start(RESUMED="1")
@@ -106,7 +102,7 @@ def test_through_a_resume_and_a_crash(trial):
 
 
 def test_through_a_resume_of_pods_that_the_plan_leaves_out(trial):
-    trial.prepare(RESUMABLE)
+    trial.prepare(HABITS)
     trial.start("--watched-pods 1")
     trial.job.kill()
     trial.start("--watched-pods 1", RESUMED="1")
@@ -152,10 +148,8 @@ def test_all_ranks_may_send_their_standard_output_to_one_file(trial, redirection
 @pytest.mark.parametrize(
     "language, way",
     [
-        ("fortran", "replace"),
-        ("c++", "plain"),
-        pytest.param("fortran", "unknown", marks=HEAD_CUTS),
-        pytest.param("c++", "moved", marks=MOVE_HIDES),
+        *(("fortran", way) for way in "replace unknown stream append reopened late".split()),
+        *(("c++", way) for way in "plain moved thread append".split()),
     ],
 )
 def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, language, way):
@@ -167,12 +161,14 @@ def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, langua
     words = "--shape 3 --local 3 --save-every job=4", program, way
     first = start_job(*words)
     first.wait_for(lambda now: now["saved"] == 4)
+    wait_until(lambda: len([*tmp_path.glob("arrived-*")]) == 3, "the last superstep")
     first.kill()
     (tmp_path / "go").touch()
     assert start_job(*words, directory=first.directory).finish().status == 0
     assert [(tmp_path / f"series-{rank}").read_text() for rank in range(3)] == ["012345"] * 3
     for rank in range(3):
         assert (tmp_path / f"rows-{rank}").read_text() == "head\n0\n1\n2\n3\n4\n5\n"
+    assert not (tmp_path / "fort.20").exists()
 
 
 def test_a_save_leaves_the_buffer_of_a_stream_alone(start_job, tmp_path, monkeypatch):
@@ -195,7 +191,6 @@ def test_a_tuple_may_be_finished_during_a_flush(start_job, tmp_path, monkeypatch
     assert job.finish().status == 0, job.stderr
 
 
-@pytest.mark.xfail(reason="resume-doubles-lines-of-a-shared-log-that-is-held-open", strict=False)
 def test_a_resume_doubles_no_line_of_a_log_that_is_held_open(trial):
     trial.prepare(["holds_a_shared_log"])
     trial.start()

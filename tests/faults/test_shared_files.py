@@ -386,14 +386,33 @@ def test_a_child_that_is_not_heard_takes_the_survivors_back(folder):
     assert folder.finish() == {"latest": "1\n"}
 
 
-@pytest.fixture
-def edited_through_open_files(folder):
-    (folder.path / "out/table").write_text(".")
-    body = """
-        table = os.open("table", os.O_WRONLY)
+UNHEARD = pytest.mark.xfail(strict=True, reason="replay-repeats-unheard-edits")
+
+
+@pytest.mark.parametrize(
+    "opening, edit, size",
+    [
+        ('table = os.open("table", os.O_WRONLY)', "os.pwrite(table, b'%d' % step.number, 0)", 1),
+        ("", 'write("table", str(step.number), "r+")', 65 << 20),
+        (
+            'table = os.open("table", os.O_WRONLY)',
+            'write("table", "1") if step.number else os.write(table, b"00")',
+            1,
+        ),
+        pytest.param(
+            't = np.memmap("table", mode="r+")', "t[0] = 48 + step.number", 1, marks=UNHEARD
+        ),
+    ],
+    ids=["open", "large", "replaced", "mapped"],
+)
+def test_the_later_edit_in_place_stands(folder, opening, edit, size):
+    with (folder.path / "out/table").open("w") as table:
+        table.truncate(size)
+    body = f"""
+        {opening}
         for step in job.supersteps(3):
             if (step.number, job.rank) in [(0, 3), (1, 0)]:
-                os.pwrite(table, b"%d" % step.number, 0)
+                {edit}
             if step.number == 2:
                 gate("go")
     """
@@ -401,9 +420,4 @@ def edited_through_open_files(folder):
     folder.await_gate("go")
     folder.crash()
     folder.open("go")
-    return folder.finish()
-
-
-@pytest.mark.xfail(strict=True, reason="a replay repeats edits that nobody hears")
-def test_the_later_edit_through_an_open_file_stands(edited_through_open_files):
-    assert edited_through_open_files == {"table": "1"}
+    assert folder.finish()["table"].rstrip("\0") == "1"

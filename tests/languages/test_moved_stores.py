@@ -92,9 +92,10 @@ CLEARED = """
 """
 
 
+@pytest.mark.parametrize("has_notes", [True, False])  # a save of 0.4.0 has none
 @pytest.mark.parametrize("names, writes", [(["time", "x"], 3), (["time", "x"], 2), (["x"], 2)])
 def test_a_store_that_is_cleared_before_the_loops_outlasts_a_resume(
-    start_job, tmp_path, names, writes
+    start_job, tmp_path, names, writes, has_notes
 ):
     command = "--shape 2 --local 1 --save-every job=5", *gated(tmp_path, CLEARED % (names, writes))
     (tmp_path / "hour2").touch()
@@ -102,6 +103,8 @@ def test_a_store_that_is_cleared_before_the_loops_outlasts_a_resume(
     job.wait_for(lambda status: status["job_save"] == 10)
     job.kill()
     (tmp_path / "hour2").unlink()
+    if not has_notes:
+        shutil.rmtree(next(job.directory.glob(".polder-changes-*")))
     job = start_job(*command, directory=job.directory, env=PYTHON_ENV)
     assert job.finish().status == 0, job.stderr
     stored = zarr.open_group(str(tmp_path / "out.zarr"), "r")["a"]

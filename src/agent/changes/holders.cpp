@@ -49,16 +49,32 @@ std::set<pid_t> children_of(pid_t process) {
   return found;
 }
 
+std::set<std::string> mapped_by(pid_t process, const char* access) {
+  std::set<std::string> names;
+  std::ifstream mappings(fmt::format("/proc/{}/maps", process));
+  for (std::string line; std::getline(mappings, line);) {
+    const std::size_t path = line.find('/');
+    if (path != line.npos && line.find(access) < path) names.insert(line.substr(path));
+  }
+  return names;
+}
+
 }  // namespace
+
+std::set<std::string> databases_of(pid_t process) {
+  std::set<std::string> names = mapped_by(process, " r--s ");
+  for (const auto& [descriptor, name] : written_by(process)) {
+    std::ifstream details(fmt::format("/proc/{}/fdinfo/{}", process, descriptor));
+    for (std::string line; std::getline(details, line);) {
+      if (line.starts_with("lock:")) names.insert(name);
+    }
+  }
+  return names;
+}
 
 std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others) {
   std::map<std::string, Holder> holders;
-  std::ifstream mappings(fmt::format("/proc/{}/maps", worker));
-  for (std::string line; std::getline(mappings, line);) {
-    const std::size_t path = line.find('/');
-    if (path != line.npos && line.find(" rw-s ") < path)
-      holders[line.substr(path)] = Holder::kWorker;
-  }
+  for (const std::string& name : mapped_by(worker, " rw-s ")) holders[name] = Holder::kWorker;
   for (const auto& [descriptor, name] : written_by(worker)) {
     holders[name] =
         std::max(holders[name], descriptor > STDERR_FILENO ? Holder::kWorker : Holder::kOther);

@@ -10,6 +10,9 @@ namespace polder::changes {
 // By absolute name. The worker's children count as others too.
 std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others = {});
 
+// The files that it has locked through a descriptor that can write, or has mapped only to read.
+std::set<std::string> databases_of(pid_t process);
+
 // Through a descriptor.
 bool is_writing(pid_t process, const std::string& name);
 bool has_child_writing(pid_t process, const std::string& name);

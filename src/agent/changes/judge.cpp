@@ -1,6 +1,8 @@
 #include "agent/changes/judge.hpp"
 
 #include <algorithm>
+#include <fstream>
+#include <ranges>
 
 namespace polder::changes {
 namespace {
@@ -41,6 +43,24 @@ bool is_held_by(const Notes& notes, Holder holder) {
 bool any_on_or_within(const Notebook& notebook, const std::string& name, const auto& test) {
   const auto has_one = [&](const Notes& notes) { return any(notes, test); };
   return has_one(notebook.notes_on(name)) || notebook.any_within(name, has_one);
+}
+
+// Its files belong together, and it orders their changes itself, by locks.
+bool is_of_sqlite(std::string name) {
+  for (const std::string_view end : {"-journal", "-wal", "-shm"}) {
+    if (name.ends_with(end)) name.resize(name.size() - end.size());
+  }
+  const std::optional<FileStamp> stamp = stamp_of(name);
+  std::string head(15, ' ');
+  return stamp && stamp->is_file() && std::ifstream(name).read(head.data(), std::ssize(head)) &&
+         head == "SQLite format 3";
+}
+
+// See zarr/progress.cpp.
+bool is_zarr_array_of(std::uint64_t job, const std::filesystem::path& folder) {
+  std::uint64_t count = 0;
+  std::uint64_t writer = 0;
+  return std::ifstream(folder / ".progress") >> count >> std::hex >> writer && writer == job;
 }
 
 }  // namespace
@@ -172,6 +192,20 @@ bool Judge::is_filled(const std::string& name) const {
   });
 }
 
+// gfortran opens to edit by default, and cuts the file off behind what it writes.
+bool Judge::keeps_from_edit(const std::string& name) const {
+  const Notes& notes = notebook_.notes_on(name);
+  // Pod-mates may read what each outer superstep writes for its inner ones.
+  const auto is_written_again = [&](const Author& author, const Note& note) {
+    return worker_.is_in_loop && is_mate(author.rank) && note.holder == Holder::kNobody &&
+           (is_made_again(author, note.last_edit) || is_made_again(author, note.replaced));
+  };
+  return any(notes, [](const Author&, const Note& note) { return note.has_altered; }) &&
+         is_filled(name) && is_intact(notes, name) && !is_held_by(notes, Holder::kOther) &&
+         !any(notes, is_written_again) && !is_of_sqlite(name) &&
+         !any(notes, [](const Author&, const Note& note) { return note.is_database; });
+}
+
 // For the way back: whether the change would destroy what supersteps before the save have written,
 // or merely make a file anew that others may be reading.
 bool Judge::is_saved(const std::string& name, Kind kind) const {
@@ -184,6 +218,7 @@ bool Judge::is_saved(const std::string& name, Kind kind) const {
            (is_held(name) || std::ranges::any_of(note.renamed_with, is_held));
   };
   if (!stamp_of_link(name)) return any(notes, is_held_under_new_name);
+  if (kind == Kind::kEdit) return keeps_from_edit(name);
   if (!replaces(kind) || !is_intact(notes, name) || is_held_by(notes, Holder::kOther)) return false;
 
   const Stretch start = worker_.start.stretch;
@@ -271,30 +306,91 @@ Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
   return needs_order && is_followed(notes) ? kSpoilt : kMakeIt;
 }
 
-bool Judge::holds_append(const std::string& name, std::uint64_t number, std::uint64_t size) const {
-  const Notes& notes = notebook_.notes_on(name);
-  const auto is_of_other_pod = [&](const Author& author, const Note& note) {
-    return !is_mate(author.rank) && note.has_written;
+bool Judge::is_made_again(const Author& author, const std::optional<Moment>& change) const {
+  const Moment* const end = end_of_standing(author);
+  return change && end != nullptr && change->boundaries >= end->boundaries;
+}
+
+bool Judge::is_emptied_again(const std::string& name) const {
+  return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+    return is_made_again(author, note.replaced) || is_made_again(author, note.last_cut) ||
+           note.was_emptied_on_way_back;
+  });
+}
+
+bool Judge::is_emptied_later(const std::string& name) const {
+  return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+    return !is_mate(author.rank) && note.renamed_with.empty() && !note.first_removal &&
+           stands_after(worker_.now, author, note.replaced);
+  });
+}
+
+// Whether this execution would append what that one has, and the file has lost none of it.
+bool Judge::is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
+                       std::uint64_t size) const {
+  // As by a power cut. What has been appended since may hide that.
+  const auto has_found_it_cut = [&](const Author& other, const Note& theirs) {
+    return other.run > author.run && theirs.least_size_found.value_or(size) < size_left;
   };
-  const auto empties_again = [&](const Author& author, const Note& note) {
-    const Moment* const end = end_of_standing(author);
-    return (note.replaced && end != nullptr && note.replaced->boundaries >= end->boundaries) ||
-           std::ranges::any_of(note.repeated_from,
-                               [](const auto& from) { return from.second == 0; });
+  return author.rank == worker_.rank && !worker_.has_observed &&
+         (author.run == run_.id || !run_.may_differ) && size_left <= size &&
+         !any(notes, has_found_it_cut) && !is_held_by(notes, Holder::kOther);
+}
+
+bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t number,
+                         std::uint64_t size) const {
+  const Notes& notes = notebook_.notes_on(name);
+  if (worker_.is_on_way_back) {
+    return kind == Kind::kAppend && is_repeat(name) && is_intact(notes, name) &&
+           !is_held_by(notes, Holder::kOther) && !any(notes, [&](const Author&, const Note& note) {
+             return note.repeated_from.contains(worker_.view);
+           });
+  }
+  const auto edits_again = [&](const Author& author, const Note& note) {
+    return kind == Kind::kEdit && (is_made_again(author, note.last_edit) || is_of_sqlite(name));
   };
   const auto holds = [&](const Author& author, const Note& note) {
-    // As by a power cut. What has been appended since may hide that.
-    const auto has_found_it_cut = [&](const Author& other, const Note& theirs) {
-      return other.run > author.run &&
-             theirs.least_size_found.value_or(size) < note.last_append.size_left;
-    };
-    return author.rank == worker_.rank && note.holder == Holder::kNobody &&
-           (author.run == run_.id || !run_.may_differ) && note.first.stretch <= moment_.stretch &&
+    return note.holder == Holder::kNobody && note.first.stretch <= moment_.stretch &&
            note.last_append >= Append{moment_.stretch, number} &&
-           note.last_append.size_left <= size && !any(notes, has_found_it_cut);
+           is_trusted(author, notes, note.last_append.size_left, size);
   };
-  return !worker_.has_observed && !worker_.is_on_way_back && any(notes, holds) &&
-         any(notes, is_of_other_pod) && !any(notes, empties_again);
+  return any(notes, holds) && !any(notes, edits_again) && !is_emptied_again(name);
+}
+
+bool Judge::is_own_log(const std::string& name) const {
+  return !any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
+    return author.rank != worker_.rank &&
+           !precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);
+  });
+}
+
+std::optional<std::uint64_t> Judge::size_found(const std::string& name) const {
+  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
+    const auto found = note.sizes_found.find(moment_.stretch);
+    if (author.rank == worker_.rank && found != note.sizes_found.end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+Tally Judge::tally_at_start(const std::string& name) const {
+  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
+    for (const auto& [save, tally] : std::views::reverse(note.tallies_at_saves)) {
+      if (author.rank == worker_.rank && save.second <= worker_.start.stretch) return tally;
+    }
+  }
+  return {};
+}
+
+Tally Judge::tally_held(const std::string& name, std::uint64_t size) const {
+  const Notes& notes = notebook_.notes_on(name);
+  for (const auto& [author, note] : std::views::reverse(notes)) {
+    const Streamed& last = note.streamed;
+    if (author.rank != worker_.rank || last.number == 0) continue;
+    const bool holds = last.rank_count == run_.shape.rank_count() &&
+                       is_trusted(author, notes, last.size_left, size);
+    return holds ? last.tally : Tally();
+  }
+  return {};
 }
 
 bool Judge::is_replaced_ahead(const std::string& name) const {
@@ -433,17 +529,19 @@ std::optional<std::string> Judge::consumed_file_in(const std::string& folder) co
   return std::nullopt;
 }
 
-// Its files are renamed drafts, of which there are no notes. One name stands for each writer's.
+// Its files are renamed drafts, of which there are no notes.
 bool Judge::is_needed_by_zarr_array(const std::string& name) const {
-  const std::string folder = name.substr(0, name.rfind('/') + 1);
-  for (auto at = notebook_.all().lower_bound(folder);
-       at != notebook_.all().end() && at->first.starts_with(folder); ++at) {
-    const std::size_t end = at->first.find("/.zarr-writers/");
-    if (end == name.npos) continue;
-    const std::string array = at->first.substr(0, end + 1);
-    if ((array == folder || array.starts_with(name + '/') || name == folder + ".zgroup") &&
-        stamp_of_link(array + ".progress") && stamp_of_link(name))
-      return true;
+  namespace fs = std::filesystem;
+  const fs::path path = name;
+  if (!stamp_of_link(name)) return false;
+  if (is_zarr_array_of(run_.job, path.parent_path())) return true;
+  const fs::path root = path.filename() == ".zgroup" ? path.parent_path() : path;
+  std::error_code no_folder;
+  if (fs::is_symlink(root, no_folder)) return false;
+  if (is_zarr_array_of(run_.job, root)) return true;
+  for (fs::recursive_directory_iterator at(root, no_folder), end; at != end;
+       at.increment(no_folder)) {
+    if (at->is_directory(no_folder) && is_zarr_array_of(run_.job, *at)) return true;
   }
   return false;
 }

@@ -19,6 +19,7 @@ constexpr bool replaces(Kind kind) { return kind >= Kind::kReplace; }
 
 struct Run {
   std::uint64_t id = 0;
+  std::uint64_t job = 0;
   Shape shape;
   std::vector<Moment> origins;  // by pod
   bool may_differ = false;      // from the earlier runs, in its program or inputs
@@ -56,9 +57,24 @@ class Judge {
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;
 
-  // Whether a log of several pods, which now has this size, still holds this stretch's append of
-  // that number, from an execution that was interrupted or of an earlier run.
-  bool holds_append(const std::string& name, std::uint64_t number, std::uint64_t size) const;
+  // Whether a log, which now has this size, still holds what an earlier execution has appended by
+  // this stretch's opening of that number. And what that found, if the log is this rank's alone.
+  bool holds_append(const std::string& name, Kind kind, std::uint64_t number,
+                    std::uint64_t size) const;
+  bool is_own_log(const std::string& name) const;
+  std::optional<std::uint64_t> size_found(const std::string& name) const;
+
+  // What this rank had appended by `start`, and what a log of this size is known to hold of that
+  // and of later appends.
+  Tally tally_at_start(const std::string& name) const;
+  Tally tally_held(const std::string& name, std::uint64_t size) const;
+
+  // Whether the file loses bytes by a change that is made again, or by a later one of another pod.
+  bool is_emptied_again(const std::string& name) const;
+  bool is_emptied_later(const std::string& name) const;
+
+  // For the way back: whether an edit could destroy what supersteps before the save have written.
+  bool keeps_from_edit(const std::string& name) const;
 
   // A closed boundary lets ranks run ahead. Whether one has replaced the file at a later position,
   // and whether one that lags may just be changing it.
@@ -106,6 +122,9 @@ class Judge {
   const Moment* end_of_standing(const Author& author) const;
   bool stands_after(const Moment& own, const Author& author,
                     const std::optional<Moment>& theirs) const;
+  bool is_made_again(const Author& author, const std::optional<Moment>& change) const;
+  bool is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
+                  std::uint64_t size) const;
   bool is_followed(const Notes& notes) const;
   bool begins_with_standing_change(const Author& author, const Note& note) const;
   bool is_overtaken(const std::string& name, Kind kind) const;

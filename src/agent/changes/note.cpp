@@ -25,8 +25,22 @@ void Note::add(const Note& other) {
   } else if (other.last.stretch == last.stretch) {
     size_left = least(size_left, other.size_left);
   }
-  if (other.replaced && (!replaced || other.replaced->stretch > replaced->stretch))
-    replaced = other.replaced;
+  for (const auto field : {&Note::replaced, &Note::last_edit, &Note::last_cut}) {
+    const std::optional<Moment>& theirs = other.*field;
+    std::optional<Moment>& own = this->*field;
+    if (theirs && (!own || theirs->stretch > own->stretch)) own = theirs;
+  }
+  for (const auto& [stretch, size] : other.sizes_found) {
+    std::uint64_t& known = sizes_found.try_emplace(stretch, size).first->second;
+    known = std::min(known, size);
+  }
+  if (std::pair(other.streamed.view, other.streamed.number) >
+      std::pair(streamed.view, streamed.number))
+    streamed = other.streamed;
+  tallies_at_saves.insert(other.tallies_at_saves.begin(), other.tallies_at_saves.end());
+  was_emptied_on_way_back |= other.was_emptied_on_way_back;
+  has_altered |= other.has_altered;
+  is_database |= other.is_database;
   last_append = std::max(last_append, other.last_append);
   least_size_found = least(least_size_found, other.least_size_found);
   has_read_back |= other.has_read_back;

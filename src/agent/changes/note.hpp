@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/shape.hpp"
+#include "os/ipc/tally.hpp"
 
 namespace polder::changes {
 
@@ -48,18 +49,38 @@ struct Append {
   POLDER_FIELDS(stretch, number, size_left)
 };
 
+using input_socket::Tally;
+
+// All that a rank's execution has been heard to append to a file, or has found appended.
+struct Streamed {
+  ViewNumber view{};
+  std::uint64_t number = 0;  // of this note, from 1 in each view
+  Tally tally;
+  std::uint64_t size_left = 0;
+  std::uint64_t rank_count = 0;
+  POLDER_FIELDS(view, number, tally, size_left, rank_count)
+};
+
 struct Note {
   Moment first;
   Moment last;
-  std::optional<Moment> replaced;  // the last change that left nothing of what was there
+  std::optional<Moment> replaced;   // the last change that left nothing of what was there
+  std::optional<Moment> last_edit;  // by an opening that did not only add to the file's end
+  std::optional<Moment> last_cut;
   std::optional<Stretch> first_in_loop;
   std::optional<Stretch> first_removal;
   std::optional<std::uint64_t>
       size_left;  // at the end of the stretch `last`, if the file was there
   Append last_append;
   std::optional<std::uint64_t> least_size_found;
+  std::map<Stretch, std::uint64_t> sizes_found;  // by the first opening after each save
+  Streamed streamed;
+  std::map<std::pair<ViewNumber, Stretch>, Tally> tallies_at_saves;
   Holder holder{};
+  bool was_emptied_on_way_back = false;
+  bool is_database = false;  // it stayed open with a lock, or mapped to be read
   bool has_written = false;  // and not only removed
+  bool has_altered = false;  // and not only opened it so that it could, as Fortran opens inputs
   bool has_appended = false;
   bool has_edited_within = false;  // in some stretch that did not make the file longer
   bool has_versions = false;       // it was replaced twice in one stretch
@@ -78,7 +99,8 @@ struct Note {
   POLDER_FIELDS(first, last, replaced, first_in_loop, first_removal, size_left, holder, has_written,
                 has_appended, has_edited_within, has_versions, has_consumed, rests_on_observation,
                 renamed_with, noted_in, made_in, repeated_from, last_append, least_size_found,
-                has_read_back)
+                has_read_back, last_edit, last_cut, sizes_found, streamed, tallies_at_saves,
+                is_database, was_emptied_on_way_back, has_altered)
 };
 
 using Notes = std::map<Author, Note>;

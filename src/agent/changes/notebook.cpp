@@ -190,9 +190,16 @@ bool Notebook::any_within(const std::string& folder,
 
 Versions Notebook::versions_of(const std::string& name, std::uint64_t run, Pod pod,
                                ViewNumber view) const {
+  return Versions(folder_on(name, fmt::format("{:x}-{}-{}", run, index(pod), index(view))));
+}
+
+fs::path Notebook::folder_of_overwrites(const std::string& name, std::uint64_t run) const {
+  return folder_on(name, fmt::format("{:x}", run));
+}
+
+fs::path Notebook::folder_on(const std::string& name, const std::string& prefix) const {
   const std::size_t key = std::hash<std::string>()(fs::path(name).lexically_relative(base_));
-  return Versions(folder_ / input_socket::kShadowsFolder /
-                  fmt::format("{:x}-{}-{}-{:x}", run, index(pod), index(view), key));
+  return folder_ / input_socket::kShadowsFolder / fmt::format("{}-{:x}", prefix, key);
 }
 
 bool Notebook::has_ended(const Author& author, Stretch stretch) const {

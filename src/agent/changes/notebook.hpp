@@ -44,6 +44,7 @@ class Notebook {
   bool has_ended(const Author& author, Stretch stretch) const;
 
   Versions versions_of(const std::string& name, std::uint64_t run, Pod pod, ViewNumber view) const;
+  std::filesystem::path folder_of_overwrites(const std::string& name, std::uint64_t run) const;
 
  private:
   struct Entry {
@@ -54,6 +55,7 @@ class Notebook {
     POLDER_FIELDS(name, author, note, base)
   };
 
+  std::filesystem::path folder_on(const std::string& name, const std::string& prefix) const;
   std::string record_of(Entry entry) const;
   std::size_t take_records(std::string_view bytes);
   void enter(const Entry& entry);

@@ -64,7 +64,7 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
       timer_(loop),
       context_{{.shape = options.settings.shape},
                std::bind_front(&OrderKeeper::notebook_for, this),
-               [this](Notebook& notebook) { try_writing([&] { notebook.flush(); }); },
+               std::bind_front(&OrderKeeper::try_writing, this),
                [this] {
                  for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(&watch_); });
                },
@@ -72,7 +72,7 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
 
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;
-  job_ = plan.job;
+  context_.run.job = index(plan.job);
   context_.run.origins.clear();
   for (const Save& origin : plan.origins)
     context_.run.origins.push_back(moment_in(page_at(origin.position), context_.run.shape));
@@ -134,7 +134,7 @@ void OrderKeeper::close_repeats_soon() {
 }
 
 std::string OrderKeeper::notebook_name() const {
-  return fmt::format("{}{:016x}", input_socket::kNotebookPrefix, index(job_));
+  return fmt::format("{}{:016x}", input_socket::kNotebookPrefix, context_.run.job);
 }
 
 Notebook& OrderKeeper::notebook_for(const std::string& name) {

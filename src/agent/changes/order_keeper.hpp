@@ -53,7 +53,6 @@ class OrderKeeper {
   Handlers handlers_;
   asio::steady_timer timer_;
   bool is_timer_set_ = false;
-  JobId job_{};
   std::filesystem::path shadows_;
   std::optional<std::filesystem::path> home_of_all_;
   DiskWatch watch_;

@@ -13,12 +13,14 @@ namespace {
 namespace fs = std::filesystem;
 
 // A replay may copy one file in each superstep, so only the blocks that differ are written.
-void bring_up_to_date(const Descriptor& copy, const std::string& file, const std::string& what) {
+void bring_up_to_date(const Descriptor& copy, const std::string& file, std::uint64_t bytes,
+                      const std::string& what) {
   const Descriptor source(checked(::open(file.c_str(), O_RDONLY | O_CLOEXEC), what));
   std::array<char, 1 << 16> wanted;
   std::array<char, 1 << 16> held;
   for (off_t at = 0;;) {
-    const ssize_t size = checked(::pread(source.get(), wanted.data(), wanted.size(), at), what);
+    const std::size_t most = std::min<std::uint64_t>(wanted.size(), bytes - at);
+    const ssize_t size = checked(::pread(source.get(), wanted.data(), most, at), what);
     if (size == 0) return;
     const std::string_view block(wanted.data(), size);
     if (::pread(copy.get(), held.data(), size, at) != size ||
@@ -51,7 +53,8 @@ void Shadows::clear(const std::string& name) {
 }
 
 // In place, since the worker may have it open.
-bool Shadows::copy(const std::string& name, const std::string& file, bool needs_bytes) {
+bool Shadows::copy(const std::string& name, const std::string& file, bool needs_bytes,
+                   std::uint64_t most_bytes) {
   const fs::path path = path_of(name);
   fs::create_directories(path.parent_path());
   if (fs::is_symlink(path)) fs::remove(path);
@@ -63,9 +66,11 @@ bool Shadows::copy(const std::string& name, const std::string& file, bool needs_
   const std::string what = "cannot copy " + file + " to " + path.string();
   const mode_t mode = 0600 | (stamp ? stamp->mode & 0777 : 0);
   const Descriptor shadow(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, mode), what));
-  checked(::ftruncate(shadow.get(), stamp ? static_cast<off_t>(stamp->size) : 0), what);
+  checked(
+      ::ftruncate(shadow.get(), static_cast<off_t>(stamp ? std::min(stamp->size, most_bytes) : 0)),
+      what);
   if (!stamp || !needs_bytes) return false;
-  bring_up_to_date(shadow, file, what);
+  bring_up_to_date(shadow, file, most_bytes, what);
   return true;
 }
 

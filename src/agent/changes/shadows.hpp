@@ -16,6 +16,7 @@ struct Shadow {
   std::uint32_t moves = 0;  // then, on the way back, where no position tells supersteps apart
   bool is_whole = true;     // it has all that was in the file, and not only what the worker added
   bool is_current = true;   // the worker's last change went here, and not to the file
+  bool is_log = false;      // the file as it was, with appends that the file itself has already
 };
 
 // A shadow without a file stands for a name that was removed. Names are absolute.
@@ -32,7 +33,8 @@ class Shadows {
   const Shadow* current(const std::string& name) const;
 
   // These three set what a shadow holds, and the first two return whether that is all of the file.
-  bool copy(const std::string& name, const std::string& file, bool needs_bytes);
+  bool copy(const std::string& name, const std::string& file, bool needs_bytes,
+            std::uint64_t most_bytes = UINT64_MAX);
   bool move(const std::string& from, const std::string& name);
   void clear(const std::string& name);
 

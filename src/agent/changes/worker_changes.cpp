@@ -45,6 +45,8 @@ Kind kind_of(Act act, int flags) {
   return (flags & O_APPEND) != 0 ? Kind::kAppend : Kind::kEdit;
 }
 
+bool may_append(Kind kind) { return kind == Kind::kAppend || kind == Kind::kEdit; }
+
 bool is_untouched(const std::string& name, const std::optional<FileStamp>& before) {
   const std::optional<FileStamp> now = stamp_of_link(name);
   return now && before ? now->is_untouched_since(*before) : !now && !before;
@@ -110,6 +112,11 @@ void WorkerChanges::set_in_page(std::size_t offset, bool value) {
 
 std::string WorkerChanges::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
+  if (request.act == Act::kHasLostStream) {
+    lost_streams_[name_of(request.path.data(), 0)] = request.flags == input_socket::kOverwrites;
+    return {};
+  }
+  if (request.act >= Act::kWillAppend) return answer_on_write(question);
   if (request.moves > moves_) read_.clear();
   moves_ = std::max(moves_, request.moves);
   const std::size_t key = std::hash<std::string_view>()(request.path.data());
@@ -137,7 +144,8 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
       request.place != input_socket::Place::kOutsideLoops ||
       (request.moves == 0 && !execution_.is_on_way_back && execution_.now.stretch > 0);
   if (request.syncs()) return sync(question.process) ? "" : input_socket::kDone;
-  if (request.act == Act::kEndStretch) end_stretch(question.process);
+  if (request.act == Act::kEndStretch)
+    return end_stretch(question.process) ? input_socket::kDone : "";
   if (request.act == Act::kBeginStretch) begin_stretch();
   if (request.act >= Act::kEndStretch) return {};
 
@@ -170,6 +178,9 @@ std::string WorkerChanges::act_on(const std::string& name, const std::string& so
     return {};
   }
   if (request.renames()) {
+    drop_log_shadow(name);
+    drop_log_shadow(source);
+    lost_streams_.erase(source);
     return request.act == Act::kMake ? link(source, name, question.process)
                                      : rename(source, name, question.process);
   }
@@ -194,8 +205,8 @@ bool WorkerChanges::has_last_version(const std::string& name) const {
 }
 
 // The execution that made the change may have ended before any save.
-void WorkerChanges::note_shadow(const std::string& name, bool is_whole) {
-  shadows_.note(name, {judge_of(name).moment_of_changes(), moves_, is_whole});
+void WorkerChanges::note_shadow(const std::string& name, bool is_whole, bool is_log) {
+  shadows_.note(name, {judge_of(name).moment_of_changes(), moves_, is_whole, true, is_log});
   unsynced_.add(name);
   if (versions_of(name).exist()) unshown_.insert(name);
   set_in_page(offsetof(Page, has_shadows), true);
@@ -301,13 +312,55 @@ bool WorkerChanges::comes_too_late(const Change& change) {
 }
 
 // The size first, as the note of whoever has added to it comes before that.
-bool WorkerChanges::is_append_made(const std::string& name) {
-  if (!has_started_again()) return false;
+bool WorkerChanges::is_append_made(const Change& change) {
+  const std::string& name = change.name;
+  if (!has_started_again() || !may_append(change.kind) || remade_.contains(name)) return false;
   const std::uint64_t size = fresh_stamp_of(name).value_or(FileStamp()).size;
-  const auto holds = [&] { return judge_of(name).holds_append(name, appends_.at(name), size); };
+  const auto holds = [&] {
+    return judge_of(name).holds_append(name, change.kind, appends_.at(name), size);
+  };
   if (size == 0 || !holds()) return false;
   context_.notebook_for(name).refresh();
   return holds();
+}
+
+// A log of this rank alone is shown as it was, for its size and its bytes.
+std::string WorkerChanges::divert_append(const Change& change, bool can_read) {
+  const std::string& name = change.name;
+  const Shadow* const shadow = shadows_.current(name);
+  const Judge judge = judge_of(name);
+  const std::optional<std::uint64_t> size = judge.size_found(name);
+  const bool goes_on = shadow != nullptr && shadow->is_log && (shadow->is_whole || !can_read);
+  const bool is_log = goes_on || (size && !execution_.is_on_way_back && judge.is_own_log(name));
+  if (!is_log) {
+    note_shadow(name, shadows_.copy(name, name, can_read));
+    shadows_.retire(name);  // the next append may be new
+    return shadows_.path_of(name);
+  }
+  const bool is_whole =
+      goes_on ? shadow->is_whole
+              : shadows_.copy(name, name, can_read || *size <= kLargestShadowCopyBytes, *size);
+  note_shadow(name, is_whole, true);
+  if (sized_.insert(name).second) {
+    const std::uint64_t found = stamp_of(shadows_.path_of(name)).value().size;
+    add_to_note(name, {.sizes_found = {{execution_.now.stretch, found}}});
+  }
+  return shadows_.path_of(name);
+}
+
+void WorkerChanges::drop_log_shadow(const std::string& name) {
+  const Shadow* const shadow = shadows_.current(name);
+  if (shadow != nullptr && shadow->is_log) shadows_.retire(name);
+}
+
+// It tells of no change.
+void WorkerChanges::add_to_note(const std::string& name, Note note) {
+  Notebook& notebook = context_.notebook_for(name);
+  const auto own = notebook.notes_on(name).find(author());
+  note.first = note.last =
+      own != notebook.notes_on(name).end() ? own->second.first : execution_.now;
+  notebook.add(name, author(), note);
+  context_.flush(notebook);
 }
 
 // A replay reads what the first execution has read.
@@ -323,9 +376,7 @@ void WorkerChanges::note_if_read_back(const std::string& name) {
   Notebook& notebook = context_.notebook_for(name);
   const auto own = notebook.notes_on(name).find(author());
   if (own == notebook.notes_on(name).end() || own->second.has_read_back) return;
-  const Moment first = own->second.first;
-  notebook.add(name, author(), {.first = first, .last = first, .has_read_back = true});
-  context_.flush(notebook);
+  add_to_note(name, {.has_read_back = true});
 }
 
 bool WorkerChanges::is_overtaken(const Change& change) {
@@ -364,10 +415,14 @@ void WorkerChanges::note(const Change& change, pid_t process) {
     if (!is_repeat || !replaces(kind)) return;
     const Moment start = judge_of(name).moment_of_changes();
     notebook.add(name, author(),
-                 {.first = start, .last = start, .repeated_from = {{execution_.view, 0}}});
+                 {.first = start,
+                  .last = start,
+                  .was_emptied_on_way_back = true,
+                  .repeated_from = {{execution_.view, 0}}});
     return context_.flush(notebook);
   }
 
+  if (kind == Kind::kEdit) unaltered_.try_emplace(name, stamp_of(name).value_or(FileStamp()));
   Changed& changed = changed_[name];
   const std::uint64_t size = stamp_of(name).value_or(FileStamp()).size;
   const Moment& now = execution_.now;
@@ -375,6 +430,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
             .last = now,
             .least_size_found = size,
             .has_written = kind != Kind::kRemove,
+            .has_altered = kind != Kind::kEdit,
             .has_appended = kind == Kind::kAppend,
             .has_versions =
                 kind == Kind::kReplace && std::exchange(changed.is_replaced, true) && size > 0,
@@ -385,12 +441,14 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   if (execution_.is_in_loop) note.first_in_loop = now.stretch;
   if (kind == Kind::kRemove) note.first_removal = now.stretch;
   if (!renamed_with.empty()) note.renamed_with = {renamed_with};
+  if (may_append(kind) && sized_.insert(name).second) note.sizes_found = {{now.stretch, size}};
   if (is_repeat) note.repeated_from = {{execution_.view, now.stretch}};
   notebook.add(name, author(), note);
   context_.flush(notebook);
   changed.notebook = &notebook;
   changed.process = process;
-  if (kind == Kind::kAppend) ++changed.open_appends;
+  changed.is_in_loop = execution_.is_in_loop;
+  if (may_append(kind)) ++changed.open_appends;
   if (kind == Kind::kEdit && !changed.size_before_edit) changed.size_before_edit = size;
 }
 
@@ -413,15 +471,19 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
   if (stamp && !stamp->is_file() && !stamp->is_folder() && !S_ISLNK(stamp->mode)) return {};
   const bool is_too_large = change.kind == Kind::kEdit && !has_fresh_shadow(name) && stamp &&
                             stamp->size > kLargestShadowCopyBytes;
+  if (change.kind == Kind::kReplace && stamp && lost_streams_.contains(name))
+    refuse_new_beginning(name);
+  if (change.kind != Kind::kEdit) lost_streams_.erase(name);
   const bool can_read = (flags & O_ACCMODE) == O_RDWR;
-  if (change.kind == Kind::kAppend) ++appends_[name];
+  if (may_append(change.kind)) ++appends_[name];
   if (change.kind == Kind::kEdit && !can_read) edited_blindly_.insert(name);
+  if (const Shadow* const shadow = shadows_.current(name); shadow != nullptr && shadow->is_log) {
+    if (is_append_made(change)) return divert_append(change, can_read);
+    shadows_.retire(name);
+  }
   if (!is_overtaken(change)) {
-    if (change.kind == Kind::kAppend && is_append_made(name)) {
-      note_shadow(name, shadows_.copy(name, name, can_read));
-      shadows_.retire(name);  // the next append may be new
-      return shadows_.path_of(name);
-    }
+    const bool can_divert = !is_too_large || judge_of(name).is_own_log(name);
+    if (can_divert && is_append_made(change)) return divert_append(change, can_read);
     if (!stamp && (flags & (O_CREAT | O_TRUNC)) == 0) {
       if (auto file = follow_open_file(change, process)) return *std::move(file);
     }
@@ -528,6 +590,7 @@ std::string WorkerChanges::look(const std::string& name, bool reads) {
   std::string path = shadows_.path_of(name);
   if (std::error_code missing; fs::is_directory(path, missing) && fs::is_directory(name, missing))
     return {};
+  if (shadow->is_log) return shadow->is_whole || !reads ? path : "";
   const Judge judge = judge_of(name);
   const bool is_fresh = has_fresh_shadow(name);
   if (!is_fresh && !judge.is_ahead(name, true)) return {};
@@ -569,7 +632,16 @@ void WorkerChanges::end_append(const std::string& name, pid_t process) {
   context_.flush(notebook);
 }
 
-void WorkerChanges::end_stretch(pid_t worker) {
+// Says so once for each opening to edit.
+bool WorkerChanges::has_been_altered(const std::string& name, bool is_open) {
+  const auto before = unaltered_.find(name);
+  if (before == unaltered_.end()) return false;
+  const bool is_altered = !stamp_of(name).value_or(FileStamp()).may_have_same_bytes(before->second);
+  if (is_altered || !is_open) unaltered_.erase(before);
+  return is_altered;
+}
+
+bool WorkerChanges::end_stretch(pid_t worker) {
   close_repeats(true);
   if (const auto missed = std::exchange(missed_, {});
       !std::exchange(has_kept_result_, false) && missed && !judge_of(*missed).has_ended_stretch())
@@ -578,6 +650,11 @@ void WorkerChanges::end_stretch(pid_t worker) {
   std::set<pid_t> writers;
   for (const auto& [name, changed] : changed_) writers.insert(changed.process);
   std::map<std::string, Holder> holders = holders_of_files(worker, std::move(writers));
+  const bool holds_one =
+      std::ranges::any_of(changed_, [&](const auto& one) { return holders.contains(one.first); });
+  const std::set<std::string> databases =
+      holds_one ? databases_of(worker) : std::set<std::string>();
+  bool holds_one_of_a_superstep = false;
   std::set<Notebook*> notebooks;
   for (const auto& [name, changed] : std::exchange(changed_, {})) {
     notebooks.insert(changed.notebook);
@@ -585,6 +662,10 @@ void WorkerChanges::end_stretch(pid_t worker) {
     if (const auto stamp = stamp_of_link(name)) left.size_left = stamp->size;
     if (appends_.contains(name) && left.size_left)
       left.last_append = {now.stretch, appends_.at(name), *left.size_left};
+    if (changed.size_before_edit && changed.open_appends != 0) left.last_edit = now;
+    holds_one_of_a_superstep |= changed.is_in_loop && left.holder == Holder::kWorker;
+    left.has_altered = has_been_altered(name, left.holder != Holder::kNobody);
+    left.is_database = databases.contains(name);
     left.has_edited_within = changed.size_before_edit && left.size_left <= changed.size_before_edit;
     if (changed.notebook->notes_on(name).at(author()).last.stretch <= now.stretch)
       left.made_in = execution_.view;
@@ -594,6 +675,7 @@ void WorkerChanges::end_stretch(pid_t worker) {
     notebook->note_end(author(), now.stretch);
     context_.flush(*notebook);
   }
+  return holds_one_of_a_superstep;
 }
 
 // The worker has just opened anew each file of which it held a shadow.
@@ -609,7 +691,10 @@ void WorkerChanges::begin_stretch() {
   for (const auto& [name, shadow] : shadows_.all()) {
     if (has_fresh_shadow(name)) continue;
     const Judge judge = judge_of(name);
-    if (!has_writer(shadows_.path_of(name))) {
+    if (shadow.is_log && shadow.is_current) {
+      const std::uint64_t size = stamp_of(name).value_or(FileStamp()).size;
+      if (!judge.holds_append(name, Kind::kAppend, 1, size)) spent.push_back(name);
+    } else if (!has_writer(shadows_.path_of(name))) {
       // What the way back has left lacks the changes of the supersteps that it has skipped.
       const bool is_outdated =
           shadow.changed.stretch < execution_.start.stretch && judge.is_filled(name);
@@ -627,7 +712,13 @@ void WorkerChanges::begin_stretch() {
 
 bool WorkerChanges::sync(pid_t worker) {
   bool holds_a_file = false;
-  for (const auto& [name, holder] : holders_of_files(worker)) {
+  const std::map<std::string, Holder> holders = holders_of_files(worker);
+  for (const auto& [name, before] : std::map(unaltered_)) {
+    if (!has_been_altered(name, holders.contains(name))) continue;
+    add_to_note(name, {.has_altered = true});
+    unsynced_.add(name);
+  }
+  for (const auto& [name, holder] : holders) {
     const auto stamp = holder == Holder::kWorker && !is_draft(name) ? stamp_of(name) : std::nullopt;
     if (!stamp || !stamp->is_file()) continue;
     unsynced_.add(name);
@@ -638,13 +729,14 @@ bool WorkerChanges::sync(pid_t worker) {
   } catch (const std::system_error& error) {
     // A second sync may pass, so the replay must not trust what these files seem to hold.
     for (const std::string& name : unsynced_.names()) {
-      Notebook& notebook = context_.notebook_for(name);
-      if (!notebook.notes_on(name).contains(author())) continue;
-      const Moment first = notebook.notes_on(name).at(author()).first;
-      notebook.add(name, author(), {.first = first, .last = first, .has_versions = true});
-      context_.flush(notebook);
+      if (context_.notebook_for(name).notes_on(name).contains(author()))
+        add_to_note(name, {.has_versions = true});
     }
     throw SyncFailed(error.what());
+  }
+  sized_.clear();
+  for (auto& [name, log] : logs_) {
+    if (!log.is_saved) note_log(name, log, true);
   }
   context_.sync_notebooks();
   return holds_a_file;

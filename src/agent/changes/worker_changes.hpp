@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/changes/judge.hpp"
+#include "agent/changes/overwrites.hpp"
 #include "agent/changes/shadows.hpp"
 #include "os/ipc/input_listener.hpp"
 #include "os/ipc/write_notice.hpp"
@@ -21,9 +22,13 @@ class WorkerChanges {
   struct Context {
     Run run;
     std::function<Notebook&(const std::string& name)> notebook_for;
-    std::function<void(Notebook&)> flush;
+    std::function<void(const std::function<void()>&)> try_writing;  // notes, which may fail
     std::function<void()> sync_notebooks;
     DiskWatch* watch = nullptr;
+
+    void flush(Notebook& notebook) const {
+      try_writing([&] { notebook.flush(); });
+    }
   };
 
   WorkerChanges(const Context& context, Execution execution, Descriptor page,
@@ -47,6 +52,7 @@ class WorkerChanges {
     Notebook* notebook = nullptr;
     pid_t process = 0;
     bool is_replaced = false;
+    bool is_in_loop = false;
     int open_appends = 0;
     std::optional<std::uint64_t> size_before_edit;
   };
@@ -55,6 +61,14 @@ class WorkerChanges {
     Kind kind{};
     pid_t process = 0;
     std::optional<FileStamp> before;
+  };
+
+  // What has been heard to go through descriptors that append, since the job began.
+  struct Log {
+    Tally tally;
+    Tally goal;  // the file holds that much from an earlier execution
+    std::uint64_t notes = 0;
+    bool is_saved = true;
   };
 
   Author author() const { return {context_.run.id, execution_.rank}; }
@@ -71,9 +85,17 @@ class WorkerChanges {
   std::string list(const std::string& folder);
   std::optional<std::string> follow_open_file(const Change& change, pid_t process);
   void end_append(const std::string& name, pid_t process);
-  void end_stretch(pid_t worker);
+  bool has_been_altered(const std::string& name, bool is_open);
+  bool end_stretch(pid_t worker);  // returns whether a superstep has left a file open
   void begin_stretch();
   bool sync(pid_t worker);  // returns whether it still holds a file
+
+  std::string answer_on_write(const input_socket::Question& question);
+  Log& log_of(const std::string& name);
+  void note_log(const std::string& name, Log& log, bool is_save);
+  [[noreturn]] static void refuse_new_beginning(const std::string& name);
+  bool may_cut(const std::string& name);
+  std::optional<ByteRange> bytes_to_keep(const std::string& name, ByteRange range, bool overwrites);
 
   bool has_started_again() const;
   Judge informed_judge_of(const std::string& name);
@@ -82,7 +104,10 @@ class WorkerChanges {
   bool would_lack_missed_file(const Change& change);
   bool is_overtaken(const Change& change);
   bool comes_too_late(const Change& change);
-  bool is_append_made(const std::string& name);
+  bool is_append_made(const Change& change);
+  std::string divert_append(const Change& change, bool can_read);
+  void drop_log_shadow(const std::string& name);
+  void add_to_note(const std::string& name, Note note);
   bool may_read_back(const std::string& name) const;
   void note_if_read_back(const std::string& name);
   void note(const Change& change, pid_t process);
@@ -91,7 +116,7 @@ class WorkerChanges {
   Versions versions_of(const std::string& name) const;
   void show_shadows_to_mates();
   std::optional<std::string> version_of_mate(const std::string& name);
-  void note_shadow(const std::string& name, bool is_whole);
+  void note_shadow(const std::string& name, bool is_whole, bool is_log = false);
 
   const Context& context_;
   Execution execution_;
@@ -109,6 +134,11 @@ class WorkerChanges {
   std::map<std::string, std::uint64_t> appends_;  // how many this stretch has begun
   std::set<std::string> edited_blindly_;          // and not read since
   std::set<std::string> unshown_;  // shadows that have changed, and that pod-mates may read
+  std::set<std::string> sized_;    // the files whose size has been noted since the last save
+  std::map<std::string, FileStamp> unaltered_;  // as an opening to edit has found them
+  std::map<std::string, Log> logs_;
+  std::map<std::string, bool> lost_streams_;  // and whether an edit would begin its file anew
+  std::map<std::string, Overwrites> overwrites_;
   std::set<Notebook*> taken_up_;
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;

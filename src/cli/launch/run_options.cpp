@@ -93,7 +93,7 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
   app.add_flag("--accept-older-save", options.accept_older_save,
                "Resume from an older save if parts of the job save are lost");
   app.add_flag("--accept-incomplete-save", options.accept_incomplete_save,
-               "Resume although an earlier release's save lacks values. No result may need them");
+               "Resume although the save lacks values. No result may need them");
   app.add_option("--resume-from", options.resume_from,
                  "Go on from this run, if the job has two histories")
       ->type_name("RUN")

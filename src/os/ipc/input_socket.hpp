@@ -49,6 +49,11 @@ enum class Act : std::uint8_t {
   kSetAttribute,  // its mode or its times, or that it is the working directory
   kEndStretch,    // these two have no path. See worker/loops/stretches.hpp
   kBeginStretch,
+  kWillAppend,  // these four name a descriptor's file. See os/preload/ordered_writes.hpp
+  kHasAppended,
+  kWillWrite,
+  kWillCut,
+  kHasLostStream,  // that the save had open on this file. See worker/loops/saved_streams.hpp
 };
 
 // Whether the call tells the program if the path is there, and leaves it as it is.
@@ -70,6 +75,9 @@ using Path = std::array<char, PATH_MAX>;
 // Flags of a request, which mean nothing else for a file.
 inline constexpr int kPlugIn = O_RDONLY | O_NOCTTY;
 inline constexpr int kMapping = O_RDONLY | O_ASYNC;
+inline constexpr int kAfterUnheard =
+    O_RDONLY | O_DSYNC;  // of kWillAppend: such a write came between
+inline constexpr int kOverwrites = O_RDONLY | O_DIRECT;  // of kWillWrite
 
 // The parts follow it, in the same datagram. Raise kChannelVersion with any change, or a worker of
 // another release would hang where it should be refused.

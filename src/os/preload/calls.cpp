@@ -20,11 +20,11 @@
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
-#include "os/preload/appends.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/open_copies.hpp"
+#include "os/preload/ordered_writes.hpp"
 #include "os/preload/updated_files.hpp"
 
 namespace {
@@ -153,7 +153,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     const bool is_diverted = file.is_copy() ? file.is_shadow() : file.path() != path;
     if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
     note_opening(descriptor, flags);
-    note_if_appending(descriptor, flags);
+    order_writes(descriptor, flags);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)

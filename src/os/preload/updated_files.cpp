@@ -16,6 +16,7 @@
 
 #include "os/ipc/input_socket.hpp"
 #include "os/preload/next.hpp"
+#include "os/preload/ordered_writes.hpp"
 
 // What `vdprintf` is in programs that were built with _FORTIFY_SOURCE.
 extern "C" [[gnu::visibility("default")]] int __vdprintf_chk(  // NOLINT
@@ -119,27 +120,36 @@ bool polder_has_only_read(int descriptor) { return has_only_read(descriptor); }
 
 ssize_t write(int file, const void* bytes, size_t count) {
   if (next_write == nullptr) return ::syscall(SYS_write, written(file), bytes, count);
-  return next_write(written(file), bytes, count);
+  const iovec piece{const_cast<void*>(bytes), count};
+  return in_order(written(file), {&piece, 1}, kAtItsPlace,
+                  [&] { return next_write(file, bytes, count); });
 }
 
 ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
-  return POLDER_NEXT(pwrite)(written(file), bytes, count, offset);
+  const iovec piece{const_cast<void*>(bytes), count};
+  const auto call = [&] { return POLDER_NEXT(pwrite)(file, bytes, count, offset); };
+  return offset < 0 ? call() : in_order(written(file), {&piece, 1}, offset, call);
 }
 
 ssize_t writev(int file, const iovec* pieces, int count) {
-  return POLDER_NEXT(writev)(written(file), pieces, count);
+  const auto call = [&] { return POLDER_NEXT(writev)(file, pieces, count); };
+  return count < 0 ? call() : in_order(written(file), Pieces(pieces, count), kAtItsPlace, call);
 }
 
 ssize_t pwritev(int file, const iovec* pieces, int count, off_t offset) {
-  return POLDER_NEXT(pwritev)(written(file), pieces, count, offset);
+  const auto call = [&] { return POLDER_NEXT(pwritev)(file, pieces, count, offset); };
+  return count < 0 || offset < 0 ? call()
+                                 : in_order(written(file), Pieces(pieces, count), offset, call);
 }
 
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
-  return POLDER_NEXT(pwritev2)(written(file), pieces, count, offset, flags);
+  const auto call = [&] { return POLDER_NEXT(pwritev2)(file, pieces, count, offset, flags); };
+  written(file);
+  return count < 0 || flags != 0 ? call() : in_order(file, Pieces(pieces, count), offset, call);
 }
 
 int ftruncate(int file, off_t length) noexcept {
-  return POLDER_NEXT(ftruncate)(written(file), length);
+  return may_cut(written(file), length) ? POLDER_NEXT(ftruncate)(file, length) : 0;
 }
 
 int fallocate(int file, int mode, off_t offset, off_t length) {

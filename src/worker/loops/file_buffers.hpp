@@ -3,7 +3,8 @@
 
 namespace polder::worker {
 
-// They have no lock, so this leaves out those that another thread has made or last written out.
+// They have no lock, so this leaves out those that convert their text, if another thread has made
+// or last written them out.
 void flush_file_buffers();
 
 }  // namespace polder::worker

@@ -5,12 +5,9 @@
 #include <stdio_ext.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
-#include <chrono>
 #include <cstdio>
-#include <future>
-#include <map>
-#include <set>
 #include <thread>
 
 #include "os/ipc/input_socket.hpp"
@@ -30,43 +27,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What gfortran passes to its library for `inquire (file=..., number=..., access=..., iostat=...)`.
-struct Inquiry {
-  int flags = 1 << 5 | 1 << 9 | 1 << 14 | 1 << 15;
-  int unit = 0;
-  std::array<const void*, 4> source_and_message{};
-  int* status = nullptr;
-  std::array<int*, 2> exists_and_opened{};
-  int* number = nullptr;
-  std::array<int*, 4> unasked{};
-  const char* file = nullptr;
-  std::size_t file_bytes = 0;
-  std::size_t access_bytes = 0;
-  char* access = nullptr;
-  std::array<const void*, 96> rest{};
-};
+constexpr int kIsAppending = 0x1000;  // among a stream's flags
 
-constexpr int kNoUnit = -1;
+core::FlushFiles flush_of_binding = nullptr;
 
-struct Unit {
-  int number = kNoUnit;
-  bool is_sequential = false;
-};
-
-std::set<int> (*flush_of_binding)(const std::set<int>&) = nullptr;
-
-template <class... Arguments>
-void call_gfortran(const char* name, Arguments... arguments) {
-  reinterpret_cast<void (*)(Arguments...)>(::dlsym(RTLD_DEFAULT, name))(arguments...);
+template <class Answer = bool>
+Answer ask_preloaded(const char* question, int descriptor) {
+  void* const ask = ::dlsym(RTLD_DEFAULT, question);
+  return ask != nullptr ? reinterpret_cast<Answer (*)(int)>(ask)(descriptor) : Answer();
 }
-
-bool has_only_read(int descriptor) {
-  static void* const ask = ::dlsym(RTLD_DEFAULT, "polder_has_only_read");
-  return ask != nullptr && reinterpret_cast<bool (*)(int)>(ask)(descriptor);
-}
-
-// A stream may be in use for as long as the job runs.
-constexpr std::chrono::seconds kLongestWaitForStream{1};
 
 // `fflush(nullptr)` would wait for every stream, even for one that a thread is reading.
 // Adds to `writers` those that write, which the preloaded library does not see.
@@ -94,30 +63,32 @@ std::set<int> flush_c_streams(const std::set<int>& files, std::set<int>& writers
   }
 }
 
-// An inquiry waits for the unit's lock, which the caller holds if it runs in the list of a `write`.
-// So another thread asks, and a unit that stays in use counts as none.
-Unit idle_unit_of(int descriptor, const std::string& file, void (*inquire)(Inquiry*)) {
-  static auto& answers = *new std::map<int, std::future<Unit>>;  // a job may finish during exit
-  std::future<Unit>& answer = answers[descriptor];
-  if (answer.valid() && answer.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
-    return {};
-  std::packaged_task<Unit()> ask([inquire, file] {
-    int status = 0;
-    int unit = kNoUnit;
-    std::string access(3, ' ');
-    Inquiry inquiry{.status = &status,
-                    .number = &unit,
-                    .file = file.data(),
-                    .file_bytes = file.size(),
-                    .access_bytes = access.size(),
-                    .access = access.data()};
-    inquire(&inquiry);
-    return status == 0 ? Unit{unit, access == "SEQ"} : Unit();
-  });
-  answer = ask.get_future();
-  std::thread(std::move(ask)).detach();
-  if (answer.wait_for(kLongestWaitForStream) != std::future_status::ready) return {};
-  return answer.get();
+std::optional<Unit> unit_of(int descriptor) {
+  const std::optional<Unit> unit = idle_unit_of(descriptor, path_of(descriptor));
+  // A shadow has taken on its file's identity.
+  const std::optional<std::string> name = file_of_shadow(file_of(descriptor));
+  return !unit && name ? idle_unit_of(descriptor, *name) : unit;
+}
+
+// Opening the file anew to read its head would end the program's locks on it. zlib writes only
+// once its buffer is full.
+std::optional<Library> library_of(int descriptor, bool is_bare) {
+  const std::string file = file_of(descriptor);
+  const std::string name = fs::path(file).filename().string() + '.';
+  if (file.find("/.draft-") != file.npos) return std::nullopt;  // a replay writes it anew
+  std::array<char, 4> bytes{};
+  const ssize_t count = ::pread(descriptor, bytes.data(), bytes.size(), 0);
+  const std::string_view head(bytes.data(), std::max<ssize_t>(count, 0));
+  if (head == "PK\3\4") return Library::kPacker;
+  if (!is_bare) return std::nullopt;
+  const auto is_in_name = [&](const char* end) { return name.find(end) != name.npos; };
+  if (head.empty() && name.find(".lock.") == name.npos &&
+      std::ranges::any_of(std::array{".gz.", ".tgz."}, is_in_name))
+    return Library::kPacker;
+  const auto is_head = [&](const char* mark) { return head == mark; };
+  if (std::ranges::any_of(std::array{"\211HDF", "CDF\1", "CDF\2", "CDF\5"}, is_head))
+    return Library::kDatasets;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -157,21 +128,24 @@ void replace(int descriptor, const Descriptor& other) {
   checked(::dup3(other.get(), descriptor, flags), "dup3");
 }
 
+int Stream::opening() const {
+  return ask_preloaded<int>("polder_moves_before_opening", descriptor);
+}
+
 std::int64_t Stream::place() const {
-  std::int64_t place = ::lseek(descriptor, 0, SEEK_CUR);
-  if (unit) call_gfortran("_gfortran_ftell_i8_sub", &*unit, &place);
-  return place;
+  return unit ? unit->place() : ::lseek(descriptor, 0, SEEK_CUR);
 }
 
+// By a distance, which does not count as a seek of the program's.
 void Stream::move_to(std::int64_t place) const {
-  const int whence = SEEK_SET;
-  int status = 0;
-  if (unit) return call_gfortran("_gfortran_fseek_sub", &*unit, &place, &whence, &status);
-  checked(::lseek(descriptor, place, whence), "cannot return to a file's saved place");
+  if (unit) return unit->move_to(place);
+  checked(::lseek(descriptor, place - this->place(), SEEK_CUR),
+          "cannot return to a file's saved place");
 }
 
-std::vector<Stream> flush_streams() {
-  std::set<int> files;
+OpenFiles flush_streams() {
+  OpenFiles open;
+  std::set<int>& files = open.descriptors;
   for (const int descriptor : writable_descriptors()) {
     struct stat status {};
     if (::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 0)
@@ -180,30 +154,38 @@ std::vector<Stream> flush_streams() {
   if (!files.empty()) flush_file_buffers();  // each of which has a stream of C
   std::set<int> writers;
   std::set<int> flushed = flush_c_streams(files, writers);
-  if (!files.empty() && flush_of_binding != nullptr) flushed.merge(flush_of_binding(files));
-  const auto inquire = reinterpret_cast<void (*)(Inquiry*)>(
-      ::dlvsym(RTLD_DEFAULT, "_gfortran_st_inquire", "GFORTRAN_8"));
-  std::vector<Stream> streams;
+  core::FlushedFiles of_binding;
+  if (!files.empty() && flush_of_binding != nullptr) of_binding = flush_of_binding(files);
+  flushed.merge(of_binding.flushed);
   for (const int descriptor : files) {
-    if (flushed.contains(descriptor)) {
-      streams.push_back({descriptor});
-    } else if (inquire != nullptr) {
-      // A flush of all units would leave out those of `newunit=`.
-      Unit unit = idle_unit_of(descriptor, path_of(descriptor), inquire);
-      // A shadow has taken on its file's identity.
-      if (const auto name = file_of_shadow(file_of(descriptor)); name && unit.number == kNoUnit)
-        unit = idle_unit_of(descriptor, *name, inquire);
-      if (unit.number != kNoUnit) call_gfortran("_gfortran_flush_i4", &unit.number);
-      if (unit.is_sequential) streams.push_back({descriptor, unit.number});
-    }
+    // A flush of all units would leave out those of `newunit=`.
+    const std::optional<Unit> unit =
+        flushed.contains(descriptor) ? std::nullopt : unit_of(descriptor);
+    if (unit) unit->flush();
+    const bool is_bare = !unit && !flushed.contains(descriptor);
+    const std::optional<Library> library =
+        of_binding.packed.contains(descriptor) ? Library::kPacker : library_of(descriptor, is_bare);
+    if (library) open.libraries[descriptor] = *library;
+    if (is_bare ? library || !ask_preloaded("polder_writes_in_sequence", descriptor)
+                : unit && unit->access == Unit::Access::kDirect)
+      continue;
+    const bool has_written =
+        writers.contains(descriptor) || !ask_preloaded("polder_has_only_read", descriptor);
+    open.streams.push_back({descriptor, unit, has_written});
   }
-  for (Stream& stream : streams)
-    stream.has_written = writers.contains(stream.descriptor) || !has_only_read(stream.descriptor);
-  return streams;
+  return open;
+}
+
+void flush_filling_logs() {
+  lock_streams();
+  for (std::FILE* stream = first_stream(); stream != nullptr; stream = next_stream(stream)) {
+    if ((stream->_flags & kIsAppending) == 0 || ::ftrylockfile(stream) != 0) continue;
+    if (4 * ::__fpending(stream) > ::__fbufsize(stream)) std::fflush(stream);
+    ::funlockfile(stream);
+  }
+  unlock_streams();
 }
 
 }  // namespace polder::worker
 
-void polder::core::flush_before_saves(std::set<int> (*flush)(const std::set<int>&)) {
-  worker::flush_of_binding = flush;
-}
+void polder::core::flush_before_saves(FlushFiles flush) { worker::flush_of_binding = flush; }

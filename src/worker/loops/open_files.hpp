@@ -1,11 +1,15 @@
 // The descriptors through which this process writes, and how to lead one to another file.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "os/descriptor.hpp"
+#include "worker/loops/fortran_units.hpp"
 
 namespace polder::worker {
 
@@ -17,18 +21,34 @@ std::optional<std::string> file_of_shadow(const std::string& path);
 Descriptor open_like(int descriptor, const std::filesystem::path& path, int more_flags = 0);
 void replace(int descriptor, const Descriptor& other);
 
-// A stream that is known to bear a move. A library with a bare descriptor, such as netCDF, may
-// remember its place and leave out a seek.
+// A stream may be in use for as long as the job runs.
+inline constexpr std::chrono::seconds kLongestWaitForStream{1};
+
+// A stream that is known to bear a move. A library with a bare descriptor that seeks, such as
+// netCDF, may remember its place and leave out a seek.
 struct Stream {
   int descriptor = 0;
-  std::optional<int> unit;  // of gfortran
+  std::optional<Unit> unit;
   bool has_written = false;
 
+  int opening() const;  // the same for all that one superstep has opened
   std::int64_t place() const;
   void move_to(std::int64_t place) const;
 };
 
+// One that keeps a part of its file in memory until it closes that.
+enum class Library : std::uint8_t { kPacker, kDatasets };
+
+struct OpenFiles {
+  std::set<int> descriptors;
+  std::vector<Stream> streams;
+  std::map<int, Library> libraries;
+};
+
 // Those of C, C++, gfortran and the binding. A worker that is ended does not close them.
-std::vector<Stream> flush_streams();
+OpenFiles flush_streams();
+
+// A stream of C writes a full buffer unheard, so this flushes those that append before they fill.
+void flush_filling_logs();
 
 }  // namespace polder::worker

@@ -376,7 +376,7 @@ void Supersteps::save(const SavePoint& point) {
   const ScopedTimer stopwatch(agent_.spent().saving);
   refuse_stray_writes();
   Snapshot state;
-  if (const StreamPlaces places = sync_changed_files(); !places.empty()) {
+  if (const SavedStreams places = sync_changed_files(); !places.empty()) {
     store_string(state[space_id(ControlSpace::kStreamPlaces)], encode(places).header,
                  agent_.allocator());
   }
@@ -432,7 +432,7 @@ void Supersteps::restore() {
   restore_requests();
   const auto places = saved_state_.extract(space_id(ControlSpace::kStreamPlaces));
   return_streams_to(
-      places ? decode<StreamPlaces>(load_string(places.mapped())) : StreamPlaces(),
+      places ? decode<SavedStreams>(load_string(places.mapped())) : SavedStreams(),
       [&] { boundaries_.restore(std::move(saved_control_.boundaries), saved_state_); });
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
     loops_.sights()[number] = std::move(saved_state_[space_id(SpaceKind::kSight, number)]);

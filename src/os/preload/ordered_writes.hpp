@@ -1,0 +1,33 @@
+// Writes through a descriptor that a replay must not simply repeat: appends, and writes over bytes
+// that are there. The agent hears of them, and says what to leave out. See agent/changes.
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <cstdio>
+#include <optional>
+#include <span>
+
+namespace polder::preload {
+
+using Pieces = std::span<const iovec>;
+inline constexpr off_t kAtItsPlace = -1;
+
+void order_writes(int descriptor, int flags);  // after each opening
+
+// These two leave errno alone unless a write fails. The first gives none if nothing is left out.
+std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset);
+void note_written(int descriptor, Pieces pieces, ssize_t count);
+
+// `call` writes all the pieces.
+ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) {
+  if (const std::optional<ssize_t> count = write_in_part(descriptor, pieces, offset)) return *count;
+  const ssize_t count = call();
+  note_written(descriptor, pieces, count);
+  return count;
+}
+
+bool may_cut(int descriptor, off_t length);
+
+}  // namespace polder::preload

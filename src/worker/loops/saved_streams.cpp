@@ -1,0 +1,174 @@
+#include "worker/loops/saved_streams.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "model/environment.hpp"
+#include "model/errors.hpp"
+#include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_guard.hpp"
+#include "polder/error.hpp"
+
+namespace polder::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A flush can take a search of all objects, and a program may leave a new file open in each step.
+constexpr int kMostLooksAtOpenings = 32;
+
+struct Known {
+  // Written by this worker, also before it was restored. Of any other file, a program that finds
+  // its place anew would skip records if the save moved the stream as well.
+  std::set<std::string> written;
+  std::map<std::string, std::pair<int, std::int64_t>> first_places;  // seen, with their openings
+  int looks = 0;
+};
+
+Known& known() {
+  static auto& one = *new Known;  // a job may finish during exit
+  return one;
+}
+
+std::string name_of(int descriptor) {
+  const std::string file = file_of(descriptor);
+  return file_of_shadow(file).value_or(file);
+}
+
+const std::string& starting_folder() {
+  std::error_code removed;
+  static const auto& folder = *new std::string(fs::current_path(removed));
+  return folder;
+}
+
+[[gnu::constructor]] void note_starting_folder() { starting_folder(); }
+
+// A later run may start elsewhere, and each file may have moved along or not.
+void follow_folder(SavedStreams& saved, const std::set<std::string>& held) {
+  if (saved.folder == starting_folder()) return;
+  const auto present_name = [&](const std::string& name) -> std::string {
+    const fs::path moved =
+        (starting_folder() / fs::path(name).lexically_relative(saved.folder)).lexically_normal();
+    const bool has_moved = held.contains(moved) || name.starts_with(saved.folder + '/');
+    return has_moved && !held.contains(name) ? moved.string() : name;
+  };
+  const auto rename = [&](auto& by_name) {
+    for (auto& [name, value] : std::exchange(by_name, {}))
+      by_name[present_name(name)] = std::move(value);
+  };
+  rename(saved.places);
+  rename(saved.units);
+  rename(saved.libraries);
+  for (const std::string& name : std::exchange(saved.running, {}))
+    saved.running.insert(present_name(name));
+}
+
+// A library that has opened the file as it is has read its state from there.
+void require_libraries_to_go_on(const SavedStreams& saved, const OpenFiles& files) {
+  if (is_set(kAcceptOldSaveVariable)) return;
+  for (const auto& [name, library] : saved.libraries) {
+    const auto has_begun_it = [&, &file = name](int descriptor) {
+      return name_of(descriptor) == file && has_begun(path_of(descriptor).c_str());
+    };
+    if (library == Library::kDatasets && std::ranges::none_of(files.descriptors, has_begun_it))
+      continue;
+    throw UsageError(fmt::format(
+        "'{}' was open at the save that this worker starts from, and no save holds what its "
+        "library has in memory. Make the program close it before each boundary, and start anew. "
+        "If no superstep had written to it by then, resume with --accept-incomplete-save",
+        name));
+  }
+}
+
+// This host's disk may lack what was written, which must leave no hole.
+bool has_bytes(const std::string& file, std::uint64_t count) {
+  std::error_code missing;
+  const std::uint64_t size = fs::file_size(file, missing);
+  return !missing && count <= size;
+}
+
+void forbid_new_beginning(const std::string& name, bool by_an_edit_too) {
+  input_socket::Path unused;
+  const int flags = by_an_edit_too ? input_socket::kOverwrites : O_RDONLY;
+  input_socket::ask(input_socket::Act::kHasLostStream, AT_FDCWD, name.c_str(), {flags}, unused);
+}
+
+// A superstep had opened it, and that is not run again.
+void make_up_for(const std::string& name, std::uint64_t place, const SavedStreams& saved) {
+  if (!has_bytes(name, place)) return;
+  const auto unit = saved.units.find(name);
+  const bool is_unit = unit != saved.units.end();
+  if (is_unit && unit->second.can_reconnect(name) && unit->second.reconnect(name)) {
+    known().written.insert(name);
+    return unit->second.move_to(static_cast<std::int64_t>(place));
+  }
+  if (!saved.running.contains(name)) return;
+  forbid_new_beginning(name, is_unit);
+}
+
+bool has_gone_on(const Stream& stream, const std::string& name) {
+  const std::pair now(stream.opening(), stream.place());
+  auto& first = known().first_places.try_emplace(name, now).first->second;
+  if (first.first != now.first) first = now;
+  return now > first;
+}
+
+}  // namespace
+
+void note_opened_streams() {
+  if (known().looks == kMostLooksAtOpenings) return;
+  ++known().looks;
+  for (const Stream& stream : flush_streams().streams)
+    has_gone_on(stream, name_of(stream.descriptor));
+}
+
+SavedStreams save_streams(const OpenFiles& files) {
+  SavedStreams saved{starting_folder()};
+  std::set<std::string>& written = known().written;
+  for (const Stream& stream : files.streams) {
+    if (stream.has_written) written.insert(name_of(stream.descriptor));
+  }
+  for (const Stream& stream : files.streams) {
+    const std::string name = name_of(stream.descriptor);
+    const std::int64_t place = written.contains(name) ? stream.place() : -1;
+    if (place < 0) continue;
+    saved.places[name].push_back(place);
+    if (stream.unit) saved.units[name] = *stream.unit;
+    if (has_gone_on(stream, name)) saved.running.insert(name);
+  }
+  std::erase_if(written, [&](const std::string& name) { return !saved.places.contains(name); });
+  for (const auto& [descriptor, library] : files.libraries)
+    saved.libraries[name_of(descriptor)] = library;
+  return saved;
+}
+
+void return_streams_to(SavedStreams saved, const std::function<void()>& arrive) {
+  if (saved.empty()) return arrive();
+  // What the way back has written must not land at the saved place.
+  const OpenFiles files = flush_streams();
+  std::vector<std::pair<Stream, std::string>> streams;
+  for (const Stream& stream : files.streams)
+    streams.emplace_back(stream, name_of(stream.descriptor));
+  std::set<std::string> held;
+  for (const int descriptor : files.descriptors) held.insert(name_of(descriptor));
+  follow_folder(saved, held);
+  require_libraries_to_go_on(saved, files);
+  arrive();
+  for (const auto& [stream, first_name] : streams) {
+    const std::string name = name_of(stream.descriptor);
+    held.insert(name);
+    auto& left = saved.places[saved.places.contains(first_name) ? first_name : name];
+    if (left.empty()) continue;
+    known().written.insert(name);
+    if (file_of_shadow(file_of(stream.descriptor)) ||
+        has_bytes(path_of(stream.descriptor), left.front()))
+      stream.move_to(static_cast<std::int64_t>(left.front()));
+    left.erase(left.begin());
+  }
+  for (const auto& [name, left] : saved.places) {
+    if (!left.empty() && !held.contains(name)) make_up_for(name, left.front(), saved);
+  }
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,159 @@
+"""Files that a library, or the first superstep that needs them, has opened."""
+
+import gzip
+import sqlite3
+
+import netCDF4
+import pytest
+
+from faults.test_shared_files import folder  # noqa: F401
+
+LOOP = """
+    import gzip, logging, netCDF4, sqlite3, fcntl, ctypes
+    _kept = {}
+    def create(form="NETCDF4"):
+        data = netCDF4.Dataset("series", "w", format=form)
+        data.createDimension("time", None)
+        data.createVariable("level", "i4", ("time",))
+        return data
+    if job.rank == 3:
+        %s
+    for step in job.supersteps(8):
+        if job.rank == 3:
+            %s
+        if step.number == 7:
+            gate("go")
+    if job.rank == 3:
+        %s
+"""
+ROWS = "".join(f"{number}\n" for number in range(8))
+
+
+@pytest.fixture
+def interrupt(folder):  # noqa: F811
+    def run(restart, before, within, after="pass"):
+        folder.body = LOOP % (before, within, after)
+        job = folder.start(folder.body, save_every=5)
+        folder.await_gate("go")
+        job.wait_for(lambda now: now["saved"] == 5)
+        if restart == "crash":
+            folder.crash()
+        else:
+            job.kill()
+            job = folder.start(folder.body, save_every=5)
+        folder.open("go")
+        return job.finish()
+
+    return run
+
+
+def levels(path):
+    with netCDF4.Dataset(path / "out/series") as data:
+        return data["level"][:].tolist()
+
+
+@pytest.mark.parametrize("restart", ["crash", "resume"])
+@pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_a_dataset_may_be_opened_for_each_record(interrupt, tmp_path, restart, form):
+    record = (
+        'with netCDF4.Dataset("series", "a") as _data: _data["level"][step.number] = step.number'
+    )
+    result = interrupt(restart, f"create({form!r}).close()", record)
+    assert result.status == 0, result.stderr
+    assert levels(tmp_path) == list(range(8))
+
+
+HELD = {
+    "netcdf4": ("_data = create()", '_data["level"][step.number] = step.number'),
+    "classic": ('_data = create("NETCDF3_CLASSIC")', '_data["level"][step.number] = step.number'),
+    "gzip": ('_data = gzip.open("series", "wt")', "print(step.number, file=_data)"),
+}
+
+
+@pytest.mark.parametrize("library", HELD)
+def test_a_restart_names_a_file_that_its_library_cannot_go_on_with(interrupt, library):
+    result = interrupt("resume", *HELD[library], "_data.close()")
+    assert result.status == 1 and "/series' was open at the save" in result.stderr, result
+
+
+def test_so_it_does_for_a_stream_of_zlib(interrupt):
+    opening = '_z = ctypes.CDLL("libz.so.1"); _z.gzopen.restype = ctypes.c_void_p; '
+    opening += '_data = ctypes.c_void_p(_z.gzopen(b"series.gz", b"w"))'
+    result = interrupt("resume", opening, '_z.gzputs(_data, b"a row")', "_z.gzclose(_data)")
+    assert result.status == 1 and "/series.gz' was open at the save" in result.stderr, result
+
+
+@pytest.mark.xfail(strict=True, reason="restart-loses-what-a-library-holds")
+def test_a_compressed_stream_goes_on_from_a_save(interrupt, tmp_path):
+    assert interrupt("resume", *HELD["gzip"], "_data.close()").status == 0
+    assert gzip.decompress((tmp_path / "out/series").read_bytes()).decode() == ROWS
+
+
+@pytest.mark.xfail(strict=True, reason="restart-loses-what-a-library-holds")
+def test_a_dataset_that_was_there_and_stays_open_loses_no_record(interrupt, tmp_path):
+    with netCDF4.Dataset(tmp_path / "out/series", "w", format="NETCDF3_CLASSIC") as data:
+        data.createDimension("time", None)
+        data.createVariable("level", "i4", ("time",))
+    opening = '_data = netCDF4.Dataset("series", "a")'
+    result = interrupt("resume", opening, HELD["classic"][1], "_data.close()")
+    assert result.status == 1 or levels(tmp_path) == list(range(8))
+
+
+def test_a_lock_and_a_database_may_stay_open(interrupt, tmp_path):
+    opening = '_lock = os.open("lock", os.O_RDWR | os.O_CREAT); fcntl.flock(_lock, fcntl.LOCK_EX); '
+    opening += (
+        '_base = sqlite3.connect("base"); _base.execute("create table if not exists t (n unique)")'
+    )
+    row = '_base.execute("insert or replace into t values (?)", [step.number]); _base.commit()'
+    after = 'assert subprocess.run(["flock", "-n", "lock", "true"]).returncode == 1'
+    result = interrupt("crash", opening, row, after)
+    assert result.status == 0, result.stderr
+    rows = sqlite3.connect(tmp_path / "out/base").execute("select n from t order by n")
+    assert [row[0] for row in rows] == list(range(8))
+
+
+def test_a_stream_goes_on_although_the_supersteps_change_their_folder(interrupt, tmp_path):
+    row = 'print(step.number, file=_rows); os.chdir(f"{_home}/../job")'
+    result = interrupt(
+        "crash", '_home = os.getcwd(); _rows = open("rows", "w")', row, "_rows.close()"
+    )
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/rows").read_text() == ROWS
+
+
+def test_a_log_with_times_gets_each_line_once(interrupt, tmp_path):
+    opening = 'logging.basicConfig(filename="log", format="%(relativeCreated)s %(message)s")'
+    result = interrupt("crash", opening, "logging.warning(step.number)")
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/log").read_text().split()[1::2] == ROWS.split()
+
+
+@pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
+def test_a_command_that_is_run_again_appends_once(interrupt, tmp_path):
+    result = interrupt("resume", "pass", 'os.system(f"/bin/echo {step.number} >>log")')
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/log").read_text() == ROWS
+
+
+ON_FIRST_USE = (
+    '_kept or _kept.update(rows=open("rows", %r)); print(step.number, file=_kept["rows"])'
+)
+
+
+def test_a_stream_that_is_opened_on_first_use_may_append(interrupt, tmp_path):
+    result = interrupt("crash", "pass", ON_FIRST_USE % "a", '_kept["rows"].close()')
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/rows").read_text() == ROWS
+
+
+def test_a_stream_that_is_opened_on_first_use_does_not_empty_its_file(interrupt, tmp_path):
+    result = interrupt("resume", "pass", ON_FIRST_USE % "w", '_kept["rows"].close()')
+    assert result.status == 1 and "out/rows, and later ones had written" in result.stderr, result
+    assert (tmp_path / "out/rows").read_text() == ROWS[:10]
+
+
+def test_each_superstep_may_begin_a_file_and_leave_it_open(interrupt, tmp_path):
+    each = '_kept["rows"] = open("rows", "w"); print(step.number, file=_kept["rows"])'
+    result = interrupt("resume", "pass", each, '_kept["rows"].close()')
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/rows").read_text() == "7\n"

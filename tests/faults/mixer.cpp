@@ -100,10 +100,11 @@ class Mixer {
     return options_.flaw == "random" ? std::random_device()() : 0;
   }
 
-  // Unlike printed lines, a diary shows the steps that a replay repeats.
+  // Unlike printed lines, a diary shows the steps that a replay repeats. Its name has Polder
+  // leave it unordered.
   void write_diary(Index steps) const {
     const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
-    std::ofstream(options_.folder / ("diary-" + std::to_string(job_.rank())), std::ios::app)
+    std::ofstream(options_.folder / (".polder-diary-" + std::to_string(job_.rank())), std::ios::app)
         << steps << ' ' << std::fixed << now.count() << '\n';
   }
 

@@ -57,7 +57,7 @@ class Mixer:
 
     def diary(self, rank):
         """(step, time) for each step that this rank has run, in replays too."""
-        path = self._folder / f"diary-{rank}"
+        path = self._folder / f".polder-diary-{rank}"
         lines = path.read_text().split("\n")[:-1] if path.exists() else []
         return [(int(step), float(time)) for step, time in map(str.split, lines)]
 

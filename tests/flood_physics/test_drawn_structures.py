@@ -111,7 +111,6 @@ def test_a_small_box_opens_a_diagonal_dike(lab):
     check([near("discharge", flow, 1.705 * 36 * 2**0.5, 0.3)])
 
 
-@pytest.mark.xfail(strict=True, reason="no side of the box is seen to cut across the dike")
 def test_a_small_box_narrows_a_dike_whose_cells_touch_at_their_corners(lab):
     flow = flow_through_diagonal_dike(lab, 1, [307, 282, 317, 292])
     check([near("discharge", flow, 1.705 * 10 * 2**0.5, 0.3)])

@@ -167,7 +167,7 @@ void Ledger::add_readings(std::size_t report, const Problem& problem, const Stru
   }
   std::size_t item = kFirstGauge + items_of_gauges(problem);
   for (const Line& line : problem.lines) add(report, item++, flow_through(line, water, window));
-  meters.measure(time, water, nodes, window,
+  meters.measure(time, ground, water, nodes, window,
                  [&](std::size_t amount, Volume more) { add(report, item + amount, more); });
 }
 

@@ -1,9 +1,10 @@
 #include "core/levees.hpp"
 
 #include <cmath>
+#include <map>
+#include <numeric>
 #include <tuple>
 
-#include "core/resumed_water.hpp"
 #include "core/stairs.hpp"
 
 namespace flood {
@@ -88,9 +89,22 @@ FaceState over_crest(const scheme::Coefficients& step, const Levees::Piece& piec
   return {velocity, scheme::with_grain(flow, here.depth + next.depth)};
 }
 
-// The crest is cut wherever a breach ends.
-void add_parts(const Problem& problem, const Crest& crest, Levees::Piece& piece) {
-  std::vector<double> cuts{0, 1};
+Crest part_of(Crest crest, double from, double to) {
+  crest.height += crest.rise * static_cast<float>((from + to - 1) / 2);
+  crest.rise *= static_cast<float>(to - from);
+  crest.length *= static_cast<float>(to - from);
+  crest.drawn = {point_on(crest.drawn, from), point_on(crest.drawn, to)};
+  return crest;
+}
+
+// The crest is cut wherever a breach ends, and a slope into level steps.
+void add_parts(const Problem& problem, const Crest& crest, std::optional<std::size_t> levee,
+               Levees::Piece& piece) {
+  constexpr double kHighestStep = 0.04;  // m
+  constexpr double kMostSteps = 16;
+  const double steps = std::clamp(std::ceil(std::abs(crest.rise) / kHighestStep), 1.0, kMostSteps);
+  std::vector<double> cuts;
+  for (int step = 0; step <= steps; ++step) cuts.push_back(step / steps);
   for (const Breach& breach : problem.breaches) {
     if (const auto [from, to] = gap_in(crest, breach); from < to)
       cuts.insert(cuts.end(), {from, to});
@@ -98,23 +112,31 @@ void add_parts(const Problem& problem, const Crest& crest, Levees::Piece& piece)
   std::ranges::sort(cuts);
   for (std::size_t end = 1; end < cuts.size(); ++end) {
     if (cuts[end] == cuts[end - 1]) continue;
-    Levees::Part part{crest.height, problem.levees[piece.levee].coefficient * crest.length *
-                                        static_cast<float>(cuts[end] - cuts[end - 1])};
+    const Crest cut = part_of(crest, cuts[end - 1], cuts[end]);
+    Levees::Part part{
+        .height = levee && levee == piece.gate ? -kWall : cut.height,
+        .coefficient = (levee ? problem.levees[*levee].coefficient : kBroadCrest) * cut.length,
+        .levee = levee,
+        .is_reversed = crest.face.is_reversed};
     for (std::size_t breach = 0; breach < problem.breaches.size(); ++breach) {
       // A sliver that rounding has left beside a gap would keep its whole face a weir.
       constexpr double kSliver = 1e-6;
       const auto [from, to] = gap_in(crest, problem.breaches[breach]);
-      if (to - from > kSliver && from <= cuts[end - 1] + kSliver && to >= cuts[end] - kSliver)
+      if (to - from > kSliver && from <= cuts[end - 1] + kSliver && to >= cuts[end] - kSliver) {
         part.breaches.push_back(breach);
+        const std::optional<Segment>& box = problem.breaches[breach].box;
+        piece.is_narrow |= box && chord_of(*box, crest.segment) <= kWidestNarrows;
+      }
     }
     if (!piece.parts.empty() && piece.parts.back().height == part.height &&
-        piece.parts.back().breaches == part.breaches) {
+        piece.parts.back().breaches == part.breaches && piece.parts.back().levee == levee) {
       piece.parts.back().coefficient += part.coefficient;
     } else {
       piece.parts.push_back(std::move(part));
     }
   }
   piece.length += crest.length;
+  piece.is_narrow |= crest.is_narrow;
 }
 
 // The parts of a crest that lie beside all of the others, and not on or behind one.
@@ -130,12 +152,7 @@ std::vector<Crest> parts_beside(const Crest& crest, const std::vector<Crest>& ot
   std::vector<Crest> parts;
   double reached = 0;
   for (const auto& [from, to] : covered) {
-    if (from - reached > kLeastShare) {
-      parts.push_back({crest.face,
-                       crest.height,
-                       crest.length * static_cast<float>(from - reached),
-                       {point_on(crest.drawn, reached), point_on(crest.drawn, from)}});
-    }
+    if (from - reached > kLeastShare) parts.push_back(part_of(crest, reached, from));
     reached = std::max(reached, to);
   }
   return parts;
@@ -162,17 +179,47 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
   });
   std::vector<Levees::Piece> pieces;
   for (auto next = all.begin(); next != all.end();) {
+    // A gate stands in the levees that it lies along, and must not open one that it meets.
+    const auto end =
+        std::find_if(next, all.end(), [&](const Drawn& one) { return place(one) != place(*next); });
+    if (problem.levees[next->levee].gate) {
+      const auto met = std::find_if(next, end, [&](const Drawn& one) {
+        return !problem.levees[one.levee].gate &&
+               !lie_along(one.crests[0].segment, next->crests[0].segment);
+      });
+      if (met != end) std::rotate(next, met, met + 1);
+    }
     Drawn& kept = *next++;
-    for (; next != all.end() && place(*next) == place(kept); ++next) {
-      if (problem.levees[kept.levee].gate || problem.levees[next->levee].gate) continue;
+    Levees::Piece& piece = pieces.emplace_back(Levees::Piece{kept.crests[0].face});
+    if (problem.levees[kept.levee].gate) piece.gate = kept.levee;
+    for (Crest crest : kept.crests) {
+      crest.face = piece;
+      add_parts(problem, crest, kept.levee, piece);
+    }
+    for (; next != end; ++next) {
+      if (problem.levees[next->levee].gate) continue;
       for (Crest crest : next->crests) {
-        crest.height = std::max(crest.height, kept.height());
-        std::ranges::copy(parts_beside(crest, kept.crests), std::back_inserter(kept.crests));
+        if (!piece.gate && crest.height - std::abs(crest.rise) / 2 < kept.height())
+          std::tie(crest.height, crest.rise) = std::pair(std::max(crest.height, kept.height()), 0);
+        crest.face = next->crests[0].face;
+        for (const Crest& beside : parts_beside(crest, kept.crests)) {
+          add_parts(problem, beside, next->levee, piece);
+          kept.crests.push_back(beside);
+        }
       }
     }
-    pieces.push_back({kept.crests[0].face, kept.levee});
-    for (const Crest& crest : kept.crests) add_parts(problem, crest, pieces.back());
   }
+  std::map<std::tuple<Index, Index, bool>, Levees::Piece> of_openings;
+  for (const Crest& crest : problem.openings) {
+    const auto found = std::ranges::lower_bound(pieces, place(crest.face), {}, place);
+    const bool is_shared = found != pieces.end() && place(*found) == place(crest.face);
+    add_parts(
+        problem, crest, std::nullopt,
+        is_shared
+            ? *found
+            : of_openings.try_emplace(place(crest.face), Levees::Piece{crest.face}).first->second);
+  }
+  for (auto& [at, piece] : of_openings) pieces.push_back(std::move(piece));
   return pieces;
 }
 
@@ -181,7 +228,7 @@ std::vector<Levees::Piece> flanks_of(const Problem& problem) {
   for (std::size_t breach = 0; breach < problem.breaches.size(); ++breach) {
     for (const Crest& flank : problem.breaches[breach].flanks) {
       pieces.push_back({flank.face,
-                        0,
+                        std::nullopt,
                         {{flank.height, kBroadCrest * flank.length, {breach}}},
                         std::max(flank.length, 1.0F),
                         true});
@@ -205,30 +252,65 @@ Levees::Levees(const Problem& problem)
       pieces_(highest_pieces(problem)),
       flanks_(flanks_of(problem)) {}
 
+float Levees::crest_of(const Piece& piece, const Part& part, const Nodes& nodes,
+                       double time) const {
+  float crest = part.height;
+  if (piece.gate)
+    crest = std::max(crest, static_cast<float>(problem_.levees[*piece.gate].gate->at(time)));
+  for (const std::size_t breach : part.breaches)
+    crest = breaches_.lowered(breach, piece, crest, nodes, time);
+  return crest;
+}
+
+// The next cell may be another worker's, so its level is found as the one that gives this flow.
+std::vector<double> Levees::shares(const Piece& piece, double time, const Nodes& nodes,
+                                   WaterColumn own, float flow) const {
+  if (piece.parts.size() == 1 || flow == 0) return std::vector(piece.parts.size(), 1.0);
+  std::vector<float> heads;  // of the own cell
+  for (const Part& part : piece.parts)
+    heads.push_back(own.depth - std::max(crest_of(piece, part, nodes, time) - own.bed, 0.0F));
+  std::vector<double> flows(heads.size());
+  const auto total_at = [&](float fall) {
+    for (std::size_t at = 0; at < heads.size(); ++at) {
+      const float high = std::max(heads[at] + (flow < 0 ? fall : 0), 0.0F);
+      const float low = std::max(heads[at] - (flow < 0 ? 0 : fall), 0.0F);
+      flows[at] = std::sqrt(conductance(piece.parts[at].coefficient, high, low) * (high - low));
+    }
+    return std::accumulate(flows.begin(), flows.end(), 0.0);
+  };
+  constexpr int kHalvings = 24;
+  constexpr float kGreatestFall = 1024;  // m
+  float fall = kGreatestFall;
+  for (int halving = 1; halving <= kHalvings; ++halving) {
+    const float less = fall - std::ldexp(kGreatestFall, -halving);
+    if (total_at(less) >= std::abs(flow)) fall = less;
+  }
+  const double total = total_at(fall);
+  if (total == 0) flows[std::ranges::max_element(heads) - heads.begin()] = 1;
+  for (double& share : flows) share /= total > 0 ? total : 1;
+  return flows;
+}
+
 void Levees::for_each_standing(const Tick& tick, const GroundView& ground, const Nodes& nodes,
                                const Window& cells, const auto& action) const {
   std::vector<Sill> sills;
   // Returns whether any is above the ground.
-  const auto find_sills = [&](const Piece& piece, const std::optional<Series>& gate) {
+  const auto find_sills = [&](const Piece& piece) {
     const float bed = std::max(*ground.bed.at(piece.row, piece.column),
                                *ground.bed.at(piece.next_row(), piece.next_column()));
     sills.clear();
-    for (const Part& part : piece.parts) {
-      float crest = gate ? static_cast<float>(gate->at(tick.end())) : part.height;
-      for (const std::size_t breach : part.breaches)
-        crest = breaches_.lowered(breach, piece, crest, nodes, tick.end());
-      sills.push_back({std::max(crest, bed), part.coefficient});
-    }
+    for (const Part& part : piece.parts)
+      sills.push_back({std::max(crest_of(piece, part, nodes, tick.end()), bed), part.coefficient});
     return std::ranges::max(sills, {}, &Sill::height).height > bed;
   };
   pieces_.for_each_in(cells, [&](const Piece& piece) {
-    if (find_sills(piece, problem_.levees[piece.levee].gate)) action(piece, sills);
+    if (find_sills(piece) || piece.is_narrow) action(piece, sills);
   });
   flanks_.for_each_in(cells, [&](const Piece& piece) {
     const auto start =
         breaches_.start_of(piece.parts[0].breaches[0], nodes, piece.row, piece.column);
     if (!start || tick.end() <= *start) return;
-    find_sills(piece, std::nullopt);
+    find_sills(piece);
     action(piece, sills);
   });
 }

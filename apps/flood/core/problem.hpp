@@ -259,6 +259,7 @@ struct Problem {
   std::vector<RainGrid> rain_grids;
   AirPlan air;
   std::vector<Levee> levees;
+  std::vector<Crest> openings;  // that are left between their ends, down to the ground
   std::vector<Pipe> pipes;
   std::vector<Breach> breaches;
   std::vector<Gauge> gauges;

@@ -24,6 +24,21 @@ inline double dot(const Segment& one, const Segment& other) {
          (one[1].column - one[0].column) * (other[1].column - other[0].column);
 }
 
+inline double length_of(const Segment& line) { return std::sqrt(dot(line, line)); }
+
+// Whether they are within 45 degrees of each other, either way.
+inline bool lie_along(const Segment& one, const Segment& other) {
+  return 2 * dot(one, other) * dot(one, other) > dot(one, one) * dot(other, other);
+}
+
+// The length within a box of a line through its middle, in the direction of `way`.
+inline double chord_of(const Segment& box, const Segment& way) {
+  const auto ways = [&](double GridPoint::*axis) {
+    return (box[1].*axis - box[0].*axis) / std::abs(way[1].*axis - way[0].*axis);
+  };
+  return std::fmin(ways(&GridPoint::row), ways(&GridPoint::column)) * length_of(way);
+}
+
 // Calls `visit(face, share of the way)` for the faces that part the centres on a line's left from
 // those on its right. They join the corners nearest to its ends, so the stairs of lines that meet
 // leave no gap. Flow to the left is positive.

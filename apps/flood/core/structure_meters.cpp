@@ -37,26 +37,45 @@ std::vector<CellFace> rim_of(const Breach& breach, const Problem& problem) {
 
 StructureMeters::StructureMeters(const Problem& problem) : problem_(problem), structures_(problem) {
   for (const Breach& breach : problem.breaches) {
-    Gap& gap = gaps_.emplace_back();
+    bool cuts_levee = false;
     structures_.levees.pieces().for_each_in(breach.cells.grown(1), [&](const Levees::Piece& piece) {
-      const auto sinks = [&](const Levees::Part& part) {
-        return std::ranges::count(part.breaches, gaps_.size() - 1) > 0;
-      };
-      if (std::ranges::any_of(piece.parts, sinks)) gap.crests.push_back(piece);
+      for (const Levees::Part& part : piece.parts)
+        cuts_levee |= part.levee && std::ranges::count(part.breaches, rims_.size()) > 0;
     });
-    if (gap.crests.empty())
-      gap.rim = std::async(std::launch::deferred, rim_of, std::cref(breach), std::cref(problem));
+    auto& rim = rims_.emplace_back();
+    if (!cuts_levee)
+      rim = std::async(std::launch::deferred, rim_of, std::cref(breach), std::cref(problem));
   }
 }
 
-void StructureMeters::measure(double time, const WaterView& water, const Nodes& nodes,
-                              const Window& window,
+void StructureMeters::measure(double time, const GroundView& ground, const WaterView& water,
+                              const Nodes& nodes, const Window& window,
                               const std::function<void(std::size_t, Volume)>& add) const {
   const auto add_to = [&](std::size_t structure, Amount amount, Volume more) {
     add(kAmountsOfEach * structure + amount, more);
   };
+  const std::size_t first_breach = problem_.levees.size() + problem_.pipes.size();
+  const auto begun_at = [&](std::size_t breach, Index row, Index column) -> std::optional<double> {
+    if (!window.contains(row, column)) return std::nullopt;
+    const auto start = breaches().start_of(breach, nodes, row, column);
+    return start <= time ? start : std::nullopt;
+  };
   structures_.levees.pieces().for_each_in(window, [&](const Levees::Piece& piece) {
-    add_to(piece.levee, kFlow, flow_through(piece, water, window));
+    const auto [row, column] = std::pair(piece.row, piece.column);
+    const Volume whole = flow_through({row, column, piece.is_south}, water, window);
+    const std::vector<double> shares = structures_.levees.shares(
+        piece, time, nodes, {*ground.bed.at(row, column), *water.depth.at(row, column)},
+        static_cast<float>(whole) / kFlowUnits);
+    for (std::size_t at = 0; at < shares.size(); ++at) {
+      const Levees::Part& part = piece.parts[at];
+      if (!part.levee) continue;
+      const Volume flow =
+          std::llround(static_cast<double>(part.is_reversed ? -whole : whole) * shares[at]);
+      add_to(*part.levee, kFlow, flow);
+      for (const std::size_t breach : part.breaches) {
+        if (begun_at(breach, row, column)) add_to(first_breach + breach, kFlow, flow);
+      }
+    }
   });
 
   structures_.pipes.ends().for_each_in(window, [&](const Pipes::End& end) {
@@ -69,21 +88,17 @@ void StructureMeters::measure(double time, const WaterView& water, const Nodes& 
     if (end.is_first()) add_to(structure, kTotal, entered);
   });
 
-  for (std::size_t number = 0; number < gaps_.size(); ++number) {
-    const std::size_t structure = problem_.levees.size() + problem_.pipes.size() + number;
+  for (std::size_t number = 0; number < rims_.size(); ++number) {
+    const std::size_t structure = first_breach + number;
     const Window cells = problem_.breaches[number].cells;
     if ((cells.grown(1) & window).empty()) continue;
-    const auto begun_at = [&](Index row, Index column) -> std::optional<double> {
-      if (!window.contains(row, column)) return std::nullopt;
-      const auto start = breaches().start_of(number, nodes, row, column);
-      return start <= time ? start : std::nullopt;
-    };
-    if (const auto start = begun_at((cells.top + cells.bottom) / 2, (cells.left + cells.right) / 2))
+    if (const auto start =
+            begun_at(number, (cells.top + cells.bottom) / 2, (cells.left + cells.right) / 2))
       add_to(structure, kTotal, Volume{1} + std::bit_cast<std::uint64_t>(*start));
-    const Gap& gap = gaps_[number];
-    for (const CellFace& face : gap.rim.valid() ? gap.rim.get() : gap.crests) {
-      const Volume flow = begun_at(face.row, face.column) ? flow_through(face, water, window) : 0;
-      add_to(structure, kFlow, gap.rim.valid() ? std::max<Volume>(flow, 0) : flow);
+    if (!rims_[number].valid()) continue;
+    for (const CellFace& face : rims_[number].get()) {
+      if (begun_at(number, face.row, face.column))
+        add_to(structure, kFlow, std::max<Volume>(flow_through(face, water, window), 0));
     }
   }
 }

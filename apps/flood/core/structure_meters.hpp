@@ -18,8 +18,8 @@ class StructureMeters {
   const Breaches& breaches() const { return structures_.breaches; }
 
   // Calls `add(which amount, more)` for a window's water at some time. Any thread may.
-  void measure(double time, const WaterView& water, const Nodes& nodes, const Window& window,
-               const std::function<void(std::size_t, Volume)>& add) const;
+  void measure(double time, const GroundView& ground, const WaterView& water, const Nodes& nodes,
+               const Window& window, const std::function<void(std::size_t, Volume)>& add) const;
 
   // From all amounts. What is in the pipes is added to the stored water.
   static Volume in_pipes(std::span<const Volume> amounts);
@@ -27,17 +27,11 @@ class StructureMeters {
                                                 std::span<const Volume> amounts);
 
  private:
-  // The faces by which a breach's flow is measured.
-  struct Gap {
-    std::vector<CellFace> crests;
-    // With none of those, the rim of the ground that it lowers. Only a worker that is near reads
-    // it.
-    std::shared_future<std::vector<CellFace>> rim;
-  };
-
   const Problem& problem_;
   Structures structures_;
-  std::vector<Gap> gaps_;
+  // Of the ground that each breach lowers, if it cuts no levee. Only a worker that is near reads
+  // it.
+  std::vector<std::shared_future<std::vector<CellFace>>> rims_;
 };
 
 }  // namespace flood

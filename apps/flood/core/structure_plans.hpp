@@ -40,7 +40,14 @@ struct Crest {
   Segment drawn;     // the part of the line that it stands for
   bool is_beside_last =
       false;  // it shares the face of the crest before it, and does not stand behind that
+  bool is_narrow = false;  // it is in a gate or a notch of at most kWidestNarrows
+  float rise = 0;          // along what is drawn. `height` is that of the middle
+  Segment segment;         // the whole one of which it is a part
 };
+
+// Whole faces would give an opening of up to so many cells a wrong width. So it stays a weir of its
+// drawn length where it is open to the ground.
+inline constexpr double kWidestNarrows = 8;
 
 inline constexpr float kBroadCrest = 1.705F;  // its free flow in m2/s for a head of 1 m
 

@@ -9,8 +9,8 @@ std::vector<CrestLine> without_copies(std::vector<CrestLine> lines);
 
 // Joins the crests of each line to those of the next, wherever just two lines end in one point
 // at about one height.
-// Each keeps its face, and the sign of its flow.
+// Each keeps its face. The flow over joined lines has the sign of the greater part of their length.
 std::vector<std::vector<Crest>> chains_of(std::span<const CrestLine> lines,
-                                          std::span<const std::vector<Crest>> crests);
+                                          std::vector<std::vector<Crest>> crests);
 
 }  // namespace flood

@@ -13,6 +13,7 @@
 #include "input/live_rain.hpp"
 #include "input/mistakes.hpp"
 #include "input/named_files.hpp"
+#include "input/openings.hpp"
 #include "input/outflow_checks.hpp"
 #include "input/pixel_finder.hpp"
 #include "input/places.hpp"
@@ -191,12 +192,13 @@ class Reader {
     for (const char* kind : {"levee", "weir"}) {
       each(kind, {"points", "file", "crest", "coefficient", "name"}, [&](const Section& section) {
         Levee& levee = problem_.levees.emplace_back(
-            read_levee(section, terrain(), feeds(), fingerprint_, of_structures_));
+            read_levee(section, terrain(), problem_, feeds(), fingerprint_, of_structures_));
         if (section.has("file")) statements_.add_harmless(line_file(section), "unit");
         levee.name = structure_name(section, kind);
         of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
       });
     }
+    problem_.openings = openings_between_levees(problem_);
     each("culvert",
          {"from", "to", "diameter", "width", "height", "length", "invert", "flap", "loss",
           "manning", "name"},

@@ -1,12 +1,12 @@
 #include "input/structure_sections.hpp"
 
 #include <cmath>
-#include <map>
 #include <utility>
 
 #include "core/breaches.hpp"
 #include "core/stairs.hpp"
 #include "input/crest_chains.hpp"
+#include "input/crest_faces.hpp"
 #include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/refuse.hpp"
@@ -17,7 +17,6 @@ namespace flood {
 namespace {
 
 constexpr double kFarthestPoint = 1e8;  // cells from the terrain
-constexpr double kLongestWalk = 2e4;    // cells
 constexpr std::size_t kMostWatchedCells = 100'000;
 
 float level_at(const Section& section, std::string_view key, const Terrain& terrain) {
@@ -29,68 +28,6 @@ float positive_up_to(const Section& section, std::string_view key, double most,
                      std::string_view meaning) {
   if (section.positive(key) > most) refuse(section.place(key), "{} is {}", key, meaning);
   return static_cast<float>(section.number(key));
-}
-
-bool is_within(const CellFace& face, const Window& grid) {
-  return (face.both_cells() & grid) == face.both_cells();
-}
-
-// The shares of the way between which a line comes near the grid. They are equal if it does not.
-std::pair<double, double> part_near(const Segment& line, const Window& grid) {
-  constexpr double kMargin = 4;
-  double first = 0;
-  double last = 1;
-  const auto clip = [&](double from, double to, Index count) {
-    const double one = (-kMargin - from) / (to - from);
-    const double other = (static_cast<double>(count) + kMargin - from) / (to - from);
-    first = std::clamp(std::fmin(one, other), first, last);
-    last = std::clamp(std::fmax(one, other), first, last);
-  };
-  clip(line[0].row, line[1].row, grid.rows());
-  clip(line[0].column, line[1].column, grid.columns());
-  return {first, last};
-}
-
-// A stair's faces share the segment's whole length: each has the part between its two corners, and
-// the outermost have what lies beyond those. A segment that has no face gives one crest with none.
-std::vector<Crest> crests_along(const Segment& line, double first_height, double last_height,
-                                double datum, const Window& grid) {
-  const double down = line[1].row - line[0].row;
-  const double across = line[1].column - line[0].column;
-  std::vector<Crest> crests;
-  std::vector<double> cuts{0};
-  const auto add = [&](const CellFace& face, double share) {
-    // One stands for all in a row that are off the grid.
-    if (!crests.empty() && !is_within(face, grid) && !is_within(crests.back().face, grid)) {
-      crests.pop_back();
-      cuts.pop_back();
-    }
-    crests.push_back(
-        {face, static_cast<float>(first_height + share * (last_height - first_height) - datum)});
-    const auto corner = [&](Index row, Index column) {
-      return share_nearest(line, {static_cast<double>(row), static_cast<double>(column)});
-    };
-    cuts.push_back(std::max(corner(face.next_row(), face.next_column()),
-                            corner(face.row + 1, face.column + 1)));
-  };
-  // Rounding may give a part other stairs than the whole, so only very long lines are cut.
-  const bool is_long = std::abs(down) + std::abs(across) > kLongestWalk;
-  const auto part = is_long ? part_near(line, grid) : std::pair(0.0, 1.0);
-  walk_stair(point_on(line, part.first), point_on(line, part.second),
-             [&](const CellFace& face, double share) {
-               add(face, part.first + share * (part.second - part.first));
-             });
-  if (crests.empty() && (down != 0 || across != 0)) {
-    add({}, 0.5);
-    crests[0].is_beside_last = true;
-  }
-  cuts.back() = 1;
-  for (std::size_t at = 0; at < crests.size(); ++at) {
-    crests[at].length =
-        static_cast<float>((cuts[at + 1] - cuts[at]) * std::sqrt(down * down + across * across));
-    crests[at].drawn = {point_on(line, cuts[at]), point_on(line, cuts[at + 1])};
-  }
-  return crests;
 }
 
 // A line that wavers about the cells' centres takes one face again and again as it goes on, which
@@ -118,10 +55,19 @@ std::vector<Crest> without_wavering(const std::vector<Crest>& crests) {
   std::vector<Crest> all;
   for (std::size_t at = 0; at < runs.size(); ++at) {
     all.insert(all.end(), runs[at].begin(), runs[at].end());
-    for (const Crest& one : gained[at])
-      all.push_back({runs[at][0].face, one.height, one.length, one.drawn, true});
+    for (Crest one : gained[at]) {
+      one.face = runs[at][0].face;
+      one.is_beside_last = true;
+      all.push_back(one);
+    }
   }
   return all;
+}
+
+void mark_if_narrow(std::span<Crest> crests) {
+  double length = 0;
+  for (const Crest& crest : crests) length += crest.length;
+  for (Crest& crest : crests) crest.is_narrow = length <= kWidestNarrows;
 }
 
 // It also adds the line's segments to the levee.
@@ -130,12 +76,19 @@ std::vector<Crest> crests_of(const CrestLine& line, const Terrain& terrain, Leve
     return GridPoint{map.row(line.points.y[at]), map.column(line.points.x[at])};
   };
   std::vector<Crest> crests;
+  // A notch lies between a sheer step down and one up.
+  std::optional<std::size_t> notch;
   for (std::size_t end = 1; end < line.crests.size(); ++end) {
     levee.drawn.push_back({point(end - 1), point(end)});
     std::ranges::copy(crests_along(levee.drawn.back(), line.crests[end - 1], line.crests[end],
                                    terrain.datum(), terrain.grid()),
                       std::back_inserter(crests));
+    if (length_of(levee.drawn.back()) > 0) continue;
+    if (line.crests[end] < line.crests[end - 1]) notch = crests.size();
+    if (line.crests[end] > line.crests[end - 1] && notch)
+      mark_if_narrow(std::span(crests).subspan(*std::exchange(notch, std::nullopt)));
   }
+  if (levee.gate) mark_if_narrow(crests);
   return crests;
 }
 
@@ -158,28 +111,16 @@ void add_crests(const std::vector<Crest>& chain, const Window& grid, Levee& leve
   loose.insert(loose.end(), waiting.begin(), waiting.end());
 }
 
-// A line with no face lies round one corner, and shares the nearest of the faces that end there.
 std::vector<Crest> with_loose(const std::vector<Crest>& crests, const std::vector<Crest>& loose) {
   if (loose.empty()) return crests;
-  std::map<std::pair<Index, Index>, std::vector<std::size_t>> at_corner;
-  for (std::size_t at = 0; at < crests.size(); ++at) {
-    const CellFace& face = crests[at].face;
-    at_corner[{face.next_row(), face.next_column()}].push_back(at);
-    at_corner[{face.row + 1, face.column + 1}].push_back(at);
-  }
+  CrestsByCorner hosts;
+  hosts.add(crests);
   std::vector<std::vector<Crest>> beside(crests.size());
   for (Crest crest : loose) {
-    const GridPoint middle = point_on(crest.drawn, 0.5);
-    const auto found = at_corner.find({static_cast<Index>(std::floor(middle.row + 0.5)),
-                                       static_cast<Index>(std::floor(middle.column + 0.5))});
-    if (found == at_corner.end()) continue;
-    const std::size_t host = std::ranges::min(found->second, {}, [&](std::size_t at) {
-      const Segment way{middle,
-                        point_on(crests[at].drawn, share_nearest(crests[at].drawn, middle))};
-      return dot(way, way);
-    });
-    crest.face = crests[host].face;
-    beside[host].push_back(crest);
+    const Crest* const host = hosts.host_of(crest);
+    if (!host) continue;
+    crest.face = host->face;
+    beside[host - crests.data()].push_back(crest);
   }
   std::vector<Crest> all;
   for (std::size_t at = 0; at < crests.size(); ++at) {
@@ -187,6 +128,22 @@ std::vector<Crest> with_loose(const std::vector<Crest>& crests, const std::vecto
     all.insert(all.end(), beside[at].begin(), beside[at].end());
   }
   return all;
+}
+
+// A gate that has no face of its own takes that of the levee in which it stands.
+std::vector<Crest> on_face_of_levee(std::vector<Crest> gate, const Problem& problem) {
+  CrestsByCorner hosts;
+  for (const Levee& levee : problem.levees) {
+    if (!levee.gate) hosts.add(levee.crests);
+  }
+  const Crest* const host = gate.empty() ? nullptr : hosts.host_of(gate[0]);
+  if (!host) return {};
+  for (Crest& crest : gate) {
+    crest.face = host->face;
+    crest.face.is_reversed ^= dot(crest.drawn, host->drawn) < 0;
+  }
+  gate[0].is_beside_last = false;
+  return gate;
 }
 
 // A box that lies beside the crests on its cells' faces is moved onto the nearest.
@@ -209,6 +166,26 @@ Segment box_on_crests(Breach breach, const Segment& box, const Problem& problem)
   const auto [down, across] = shift.value_or(GridPoint());
   return {
       {{box[0].row + down, box[0].column + across}, {box[1].row + down, box[1].column + across}}};
+}
+
+// A levee gives a gap its length, unless it runs on a dike of the terrain that is at least half its
+// height. That opens in whole cells, so the crests on them must too, and flanks give the length.
+void fit_gap(Breach& breach, const Problem& problem) {
+  float crest = -kWall;
+  for (const Levee& levee : problem.levees) {
+    for (const Crest& one : levee.crests) {
+      if (breach.takes(one.face)) crest = std::max(crest, one.height);
+    }
+  }
+  if (crest == -kWall) {
+    breach.flanks = flanks_in_terrain(breach, problem);
+  } else if (opens_dike(breach, (crest + breach.bottom) / 2, problem)) {
+    breach.flanks = flanks_in_terrain(breach, problem);
+    for (Crest& flank : breach.flanks) flank.height = std::max(flank.height, crest);
+    breach.box.reset();
+    return;
+  }
+  breach.box = box_on_crests(breach, *breach.box, problem);
 }
 
 double seconds_into_run(const Section& section, std::string_view key, const Section& top,
@@ -238,8 +215,9 @@ float highest_ground(const Field& bed, const Window& cells) {
 
 }  // namespace
 
-Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
-                 Fingerprint& fingerprint, std::vector<Requirement>& requirements) {
+Levee read_levee(const Section& section, const Terrain& terrain, const Problem& problem,
+                 FeedReader& feeds, Fingerprint& fingerprint,
+                 std::vector<Requirement>& requirements) {
   Levee levee;
   if (is_gate(section)) levee.gate = feeds.series(section, kCrest);
   if (section.has("coefficient")) {
@@ -262,9 +240,10 @@ Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& fee
     crests.push_back(crests_of(line, terrain, levee));
   }
   std::vector<Crest> loose;
-  for (const std::vector<Crest>& chain : chains_of(lines, crests))
+  for (const std::vector<Crest>& chain : chains_of(lines, std::move(crests)))
     add_crests(chain, terrain.grid(), levee, loose);
   levee.crests = with_loose(levee.crests, loose);
+  if (levee.crests.empty() && levee.gate) levee.crests = on_face_of_levee(loose, problem);
   if (levee.crests.empty()) {
     refuse(place, "this runs between no two cells of {} Its lines must be at least a cell long.",
            span_of(terrain));
@@ -319,8 +298,8 @@ Breach read_breach(const Section& section, const Section& top, const Terrain& te
   Breach breach{.cells = strip_cells(section, terrain),
                 .duration = section.number("duration"),
                 .bottom = level_at(section, "bottom", terrain)};
-  breach.box = box_on_crests(breach, box_corners(section, terrain), problem);
-  breach.flanks = flanks_in_terrain(breach, problem);
+  breach.box = box_corners(section, terrain);
+  fit_gap(breach, problem);
   if (breach.duration < 0)
     refuse(section.place("duration"), "duration is the seconds that it takes to open, or 0");
   if (section.has("level")) {

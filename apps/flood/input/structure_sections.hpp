@@ -6,8 +6,10 @@
 
 namespace flood {
 
-Levee read_levee(const Section& section, const Terrain& terrain, FeedReader& feeds,
-                 Fingerprint& fingerprint, std::vector<Requirement>& requirements);
+// The problem must have the earlier levees.
+Levee read_levee(const Section& section, const Terrain& terrain, const Problem& problem,
+                 FeedReader& feeds, Fingerprint& fingerprint,
+                 std::vector<Requirement>& requirements);
 // For these two, the problem must have its levees.
 Pipe read_culvert(const Section& section, const Terrain& terrain, const Problem& problem);
 Pipe read_pump(const Section& section, const Terrain& terrain, const Problem& problem,

@@ -1,6 +1,7 @@
 #include "input/terrain_dikes.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "core/stairs.hpp"
 #include "input/watercourse.hpp"
@@ -116,6 +117,105 @@ std::vector<Crest> with_open_corners(const std::vector<Crest>& flanks, const Win
   return open;
 }
 
+// The high cells that a breach lowers, and the low ground that they part.
+class DikeCut {
+ public:
+  DikeCut(const Breach& breach, const Problem& problem)
+      : breach_(breach),
+        near_(breach.cells.size() <= kMostCells ? breach.cells.grown(kMargin) & problem.grid()
+                                                : Window{}),
+        bed_(problem, near_) {
+    float foot = kWall;
+    for_each_cell(near_, [&](Index row, Index column) {
+      const float height = bed_.at(row, column);
+      foot = std::min(foot, height);
+      if (breach.cells.contains(row, column) && height < kWall) top_ = std::max(top_, height);
+    });
+    foot = std::max(foot, breach.bottom);
+    if (top_ < foot + kLowestDike) return;
+    flank_ = (top_ + foot) / 2;
+    std::vector<char> is_seen(near_.size());
+    for_each_cell(near_, [&](Index row, Index column) {
+      if (auto faces = faces_of_side(row, column, {is_seen.data(), near_}); !faces.empty())
+        sides_.push_back(std::move(faces));
+    });
+  }
+
+  float top() const { return top_; }
+  bool parts_two_sides() const { return sides_.size() == 2; }
+
+  // If the faces towards one side are longer than the dike is in the box, they share that length.
+  std::vector<Crest> narrowing() const {
+    constexpr double kTolerance = 0.05;
+    if (!parts_two_sides()) return {};
+    std::vector<Crest> faces = std::ranges::min(sides_, {}, &std::vector<Crest>::size);
+    const double length = chord_of(*breach_.box, direction());
+    const double share = length / static_cast<double>(faces.size());
+    if (!(length <= kWidestNarrows && share < 1 - kTolerance)) return {};
+    for (Crest& face : faces) face.length = static_cast<float>(share);
+    return faces;
+  }
+
+ private:
+  static constexpr Index kMargin = 3;
+  static constexpr std::size_t kMostCells = 10'000;  // beside which one cell does not matter
+
+  bool is_dike(Index row, Index column) const {
+    return bed_.at(row, column) > flank_ && bed_.at(row, column) < kWall;
+  }
+
+  // Those between the lowered cells and all low ground that this cell is joined to.
+  std::vector<Crest> faces_of_side(Index first_row, Index first_column,
+                                   const Plane<char>& is_seen) const {
+    std::vector<Crest> faces;
+    std::vector<std::pair<Index, Index>> waiting;
+    const auto reach = [&](Index row, Index column) {
+      if (bed_.at(row, column) <= flank_ && !std::exchange(*is_seen.at(row, column), 1))
+        waiting.emplace_back(row, column);
+    };
+    for (reach(first_row, first_column); !waiting.empty();) {
+      const auto [row, column] = waiting.back();
+      waiting.pop_back();
+      for (const Edge way : {Edge::kNorth, Edge::kEast, Edge::kSouth, Edge::kWest}) {
+        const Index y = row + rows_toward(way);
+        const Index x = column + columns_toward(way);
+        reach(y, x);
+        if (breach_.cells.contains(y, x) && is_dike(y, x))
+          faces.push_back({{std::min(row, y), std::min(column, x), x == column}, bed_.at(y, x)});
+      }
+    }
+    return faces;
+  }
+
+  // The axis along which the dike's cells spread most.
+  Segment direction() const {
+    std::vector<GridPoint> cells;
+    GridPoint sum;
+    for_each_cell(near_, [&](Index row, Index column) {
+      if (!is_dike(row, column)) return;
+      cells.push_back({static_cast<double>(row), static_cast<double>(column)});
+      sum = {sum.row + cells.back().row, sum.column + cells.back().column};
+    });
+    double unlike = 0;  // the cosine and the sine of twice its angle, times `size`
+    double alike = 0;
+    for (const GridPoint& cell : cells) {
+      const double down = cell.row - sum.row / static_cast<double>(cells.size());
+      const double across = cell.column - sum.column / static_cast<double>(cells.size());
+      unlike += down * down - across * across;
+      alike += 2 * down * across;
+    }
+    const double size = std::max(std::sqrt(unlike * unlike + alike * alike), std::abs(unlike));
+    return {{{}, {std::sqrt(size + unlike), std::sqrt(size - unlike)}}};
+  }
+
+  const Breach& breach_;
+  Window near_;
+  Heights bed_;
+  float top_ = -kWall;
+  float flank_ = kWall;  // higher ground is the dike
+  std::vector<std::vector<Crest>> sides_;
+};
+
 Window cell_under(const GridPoint& point) {
   return Window{0, 0, 1, 1}.shifted(static_cast<Index>(std::floor(point.row)),
                                     static_cast<Index>(std::floor(point.column)));
@@ -124,22 +224,23 @@ Window cell_under(const GridPoint& point) {
 }  // namespace
 
 std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& problem) {
-  const auto is_cut = [&](const Levee& levee) {
-    return std::ranges::any_of(levee.crests,
-                               [&](const Crest& one) { return breach.takes(one.face); });
-  };
   std::vector<Crest> flanks;
-  if (std::ranges::any_of(problem.levees, is_cut)) return flanks;
   add_flank(breach, Edge::kNorth, problem, flanks);
   add_flank(breach, Edge::kWest, problem, flanks);
   if (breach.cells.rows() > 1) add_flank(breach, Edge::kSouth, problem, flanks);
   if (breach.cells.columns() > 1) add_flank(breach, Edge::kEast, problem, flanks);
-  return with_open_corners(flanks, breach.cells);
+  if (!flanks.empty()) return with_open_corners(flanks, breach.cells);
+  return DikeCut(breach, problem).narrowing();
+}
+
+bool opens_dike(const Breach& breach, float least_top, const Problem& problem) {
+  const DikeCut cut(breach, problem);
+  return cut.parts_two_sides() && cut.top() >= least_top;
 }
 
 double share_before_bank(const Segment& way, float wet_level, const Problem& problem) {
   constexpr double kSamplesInACell = 4;
-  const auto samples = static_cast<int>(std::ceil(std::sqrt(dot(way, way)) * kSamplesInACell));
+  const auto samples = static_cast<int>(std::ceil(length_of(way) * kSamplesInACell));
   if (samples == 0) return 1;
   Window last = cell_under(way[0]);
   const Heights bed(problem, last | cell_under(way[1]));

@@ -6,7 +6,10 @@
 
 namespace flood {
 
-// As Breach has them. A breach in a drawn levee has none, since that gives the gap its length.
+// Whether it cuts right through a dike that is at least so high.
+bool opens_dike(const Breach& breach, float least_top, const Problem& problem);
+
+// As Breach has them.
 std::vector<Crest> flanks_in_terrain(const Breach& breach, const Problem& problem);
 
 // The share of a way that lies before the first bank, dike or wall across it, or else 1. Ground up

@@ -269,6 +269,24 @@ def test_a_dated_series_counts_from_the_start_of_the_scenario(folder):
         assert final_balance(folder.out)["stored"] == pytest.approx(60, rel=1e-4)
 
 
+@pytest.mark.parametrize(
+    "start, clocks, seconds",
+    [
+        ("01:30", "02:30 02:45 03:00 03:15", 2700),
+        ("01:00", "02:00 03:00 04:00 05:00", 10800),
+        ("00:30", "02:30 02:00 02:30 03:00", 5400),
+        ("00:00", "02:00 03:00 05:00 07:00", 21600),
+    ],
+)
+def test_a_series_may_begin_in_either_of_autumns_two_hours(folder, start, clocks, seconds):
+    rows = "".join(f"2024-10-27 {clock},{at}\n" for at, clock in enumerate(clocks.split()))
+    (folder.path / "q.csv").write_text("time,flow (l/s)\n" + rows)
+    inflow = INFLOW.replace("= 50\n", "= 'q.csv'\n")
+    settings = dict(time_zone="'Europe/Berlin'", duration=seconds, gauge_every=None)
+    folder.outcome(inflow, start=f"2024-10-27T{start}:00Z", **settings)
+    assert final_balance(folder.out)["inflow"] == pytest.approx(0.0015 * seconds, rel=0.01)
+
+
 def test_a_results_folder_that_cannot_be_made_is_named(folder):
     folder.out.write_text("a file is in the way")
     assert f"cannot write results to {folder.out}" in folder.refusal()

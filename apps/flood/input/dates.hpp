@@ -39,6 +39,9 @@ class DateReader {
   // that the file gives elsewhere counts.
   Instant read(const std::string& text, const std::string& zone_beside, const std::string& place);
 
+  // For a file that begins in the second of the two hours that share a name.
+  void begin_late() { previous_ = Instant::max(); }
+
  private:
   using Local = std::chrono::milliseconds;  // since 1970 began, by the clock on the wall
 

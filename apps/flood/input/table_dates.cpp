@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <numeric>
 #include <regex>
 #include <set>
 #include <utility>
@@ -114,12 +115,27 @@ class DateColumn {
     return is_plain(label, Subject::kAnything) || std::ranges::any_of(bracketed(label), is_unit);
   }
 
+  // No earlier row tells which of autumn's two hours a file begins in, but its spacing does.
   std::vector<double> read(std::optional<std::size_t> zones, const std::string& otherwise) const {
+    std::vector<double> early = read(zones, otherwise, false, table_.rows.size());
+    if (early.size() < 3 || read(zones, otherwise, true, 1)[0] == early[0]) return early;
+    std::vector<double> late = read(zones, otherwise, true, early.size());
+    const auto gaps_in = [](std::vector<double> times) {
+      std::adjacent_difference(times.begin(), times.end(), times.begin());
+      return std::set(times.begin() + 1, times.end());
+    };
+    const std::set<double> gaps = gaps_in(late);
+    return *gaps.begin() > 0 && gaps.size() < gaps_in(early).size() ? late : early;
+  }
+
+  std::vector<double> read(std::optional<std::size_t> zones, const std::string& otherwise,
+                           bool begins_late, std::size_t rows) const {
     DateReader dates(file_.time_zone, file_.date_format, file_.has_own_zone);
+    if (begins_late) dates.begin_late();
     const std::optional<double> unit = zones ? offset_unit(*zones) : std::nullopt;
     std::vector<double> seconds;
-    seconds.reserve(table_.rows.size());
-    for (const Row& row : table_.rows) {
+    seconds.reserve(rows);
+    for (const Row& row : std::span(table_.rows).first(rows)) {
       if (!file_.start) refuse_dates_without_start(row.place);
       const std::string zone = zones ? zone_in(row.cell(*zones), unit) : "";
       const Instant instant = dates.read(text_of(row), zone.empty() ? otherwise : zone, row.place);

@@ -280,6 +280,21 @@ bool Judge::is_taken_back(const Notes& notes) const {
   });
 }
 
+// The first execution made the same change, and noted it. A run that may differ can follow a
+// release that kept no notes.
+bool Judge::lacks_notes_for(const std::string& name, Kind kind) const {
+  if (!worker_.is_on_way_back || !run_.sees_all_files || run_.may_differ ||
+      run_.origins.front().stretch == 0 || !replaces(kind) || !notebook_.notes_on(name).empty())
+    return false;
+  const auto has_earlier_note = [&](const auto& entry) {
+    return any(entry.second,
+               [&](const Author& author, const Note&) { return author.run != run_.id; });
+  };
+  const std::optional<FileStamp> stamp = stamp_of_link(name);
+  return stamp && stamp->is_file() && stamp->size > 0 &&
+         std::ranges::none_of(notebook_.all(), has_earlier_note);
+}
+
 Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
   using enum Verdict;
   const Notes& notes = notebook_.notes_on(name);
@@ -480,7 +495,7 @@ std::vector<Judge::Rename> Judge::renames_to_undo() const {
   std::vector<Rename> renames;
   for (const auto& [name, notes] : notebook_.all()) {
     for (const auto& [author, note] : notes) {
-      for (const std::string& other : note.renamed_with) {
+      for (const std::string& other : note.renamed_to) {
         if (is_to_be_undone({name, other}, author)) renames.push_back({name, other});
       }
     }

@@ -23,6 +23,7 @@ struct Run {
   Shape shape;
   std::vector<Moment> origins;  // by pod
   bool may_differ = false;      // from the earlier runs, in its program or inputs
+  bool sees_all_files = false;  // of the earlier runs, on every machine
 };
 
 // A worker's process, and how far it has come.
@@ -53,6 +54,9 @@ class Judge {
   bool is_repeat(const std::string& name) const;
 
   bool is_taken_back(const Notes& notes) const;
+
+  // Whether the way back would change bytes of an earlier run, all of whose notes are gone.
+  bool lacks_notes_for(const std::string& name, Kind kind) const;
 
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;

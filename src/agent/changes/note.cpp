@@ -55,6 +55,7 @@ void Note::add(const Note& other) {
   holder = std::max(holder, other.holder);
   noted_in = std::max(noted_in, other.noted_in);
   renamed_with.insert(other.renamed_with.begin(), other.renamed_with.end());
+  renamed_to.insert(other.renamed_to.begin(), other.renamed_to.end());
   made_in = std::max(made_in, other.made_in);
   for (const auto& [view, stretch] : other.repeated_from) {
     Stretch& known = repeated_from.try_emplace(view, stretch).first->second;

@@ -88,6 +88,7 @@ struct Note {
   bool has_read_back = false;      // after an edit that could only write
   bool rests_on_observation = false;
   std::set<std::string> renamed_with;
+  std::set<std::string> renamed_to;  // those of them that have got what it held
   ViewNumber noted_in{};
 
   // The view in which the last change reached the file, and for each view whose replay has changed
@@ -100,7 +101,7 @@ struct Note {
                 has_appended, has_edited_within, has_versions, has_consumed, rests_on_observation,
                 renamed_with, noted_in, made_in, repeated_from, last_append, least_size_found,
                 has_read_back, last_edit, last_cut, sizes_found, streamed, tallies_at_saves,
-                is_database, was_emptied_on_way_back, has_altered)
+                is_database, was_emptied_on_way_back, has_altered, renamed_to)
 };
 
 using Notes = std::map<Author, Note>;

@@ -43,8 +43,9 @@ void write_at(const fs::path& path, std::string_view bytes, std::size_t offset) 
 
 void convert_names(std::string& name, Note& note, const auto& convert) {
   if (!name.empty()) name = convert(name);
-  for (const std::string& other : std::exchange(note.renamed_with, {}))
-    note.renamed_with.insert(convert(other));
+  for (std::set<std::string>* others : {&note.renamed_with, &note.renamed_to}) {
+    for (const std::string& other : std::exchange(*others, {})) others->insert(convert(other));
+  }
 }
 
 }  // namespace

@@ -59,6 +59,15 @@ bool is_untouched(const std::string& name, const std::optional<FileStamp>& befor
                   name));
 }
 
+[[noreturn]] void refuse_without_notes(const std::string& name) {
+  throw UsageError(fmt::format(
+      "the program would empty or remove {} on its way back to the save, and the job's notes on "
+      "its "
+      "files are gone. Put the hidden folder {}JOB back, and resume. Or move that file away, and "
+      "the new one lacks what saved supersteps wrote",
+      name, input_socket::kNotebookPrefix));
+}
+
 [[noreturn]] void refuse_unknown(const std::string& name) {
   throw UsageError(fmt::format(
       "a replay needs {} as it was, but other workers have changed it since. A file that one "
@@ -392,6 +401,8 @@ bool WorkerChanges::is_overtaken(const Change& change) {
   if (missed_ && would_lack_missed_file(change)) return true;
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
+  if (judge_of(change.name).lacks_notes_for(change.name, change.kind))
+    refuse_without_notes(change.name);
   return verdict == Verdict::kOvertaken ||
          (!judge_of(change.name).is_repeat(change.name) && comes_too_late(change));
 }
@@ -441,6 +452,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   if (execution_.is_in_loop) note.first_in_loop = now.stretch;
   if (kind == Kind::kRemove) note.first_removal = now.stretch;
   if (!renamed_with.empty()) note.renamed_with = {renamed_with};
+  if (kind == Kind::kRemove) note.renamed_to = note.renamed_with;
   if (may_append(kind) && sized_.insert(name).second) note.sizes_found = {{now.stretch, size}};
   if (is_repeat) note.repeated_from = {{execution_.view, now.stretch}};
   notebook.add(name, author(), note);

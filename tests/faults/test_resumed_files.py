@@ -1,0 +1,134 @@
+"""A resume finds the notes on a program's files, and takes back the right renames."""
+
+import shutil
+
+import pytest
+
+from local_cluster import wait_until
+from scripted import PYTHON, PYTHON_ENV
+
+# The job save is at 4, and the power is cut in 7.
+PROGRAM = """
+import os, time
+from pathlib import Path
+import polder
+
+def await_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.02)
+
+def act(n, rank):
+{act}
+
+with polder.Job() as job:
+    act(None, job.rank)
+    for step in job.supersteps(10):
+        if step.number == 7:
+            Path(f"../at-{{job.rank}}").touch()
+            await_file("../go")
+        act(step.number, job.rank)
+"""
+
+TABLE = """
+    if rank == 0:
+        with open("table", "w" if n is None else "a") as file:
+            print(n, file=file)
+"""
+ROWS = ["None", *map(str, range(10))]
+
+
+class Site:
+    def __init__(self, start_job, path):
+        self.start_job, self.path, self.out = start_job, path, path / "out"
+        self.out.mkdir()
+
+    def start(self, options):
+        return self.start_job(
+            f"--shape 2x3 --local 6 --dead-after 20 --save-every job=4 {options}",
+            *PYTHON,
+            self.path / "program.py",
+            env=PYTHON_ENV,
+            directory=self.path / "job",
+            prefix=["env", "--chdir", self.out],
+        )
+
+    def cut_power(self, act, options=""):
+        (self.path / "program.py").write_text(PROGRAM.format(act=act))
+        job = self.start(options)
+        wait_until(lambda: len([*self.path.glob("at-*")]) == 6, "the gate")
+        job.wait_for(lambda now: now["saved"] == 4)
+        job.kill()
+        (self.path / "go").touch()
+
+    def finish(self, options=""):
+        result = self.start(options).finish()
+        assert result.status == 0, result.stderr
+
+    def rows(self):
+        return list(dict.fromkeys((self.out / "table").read_text().split()))
+
+
+@pytest.fixture
+def site(start_job, tmp_path):
+    return Site(start_job, tmp_path)
+
+
+@pytest.mark.parametrize("first, second", [("", "--archive ../kept"), ("--archive ../kept", "")])
+def test_a_resume_may_add_or_drop_the_archive(site, first, second):
+    site.cut_power(TABLE, first)
+    site.finish(second)
+    assert site.rows() == ROWS
+
+
+def test_no_file_is_emptied_while_the_notes_are_missing(site):
+    site.cut_power(TABLE)
+    [notes] = site.path.glob("job/.polder-changes-*")
+    aside = notes.rename(site.path / "aside")
+    result = site.start("").finish()
+    assert result.status == 1 and "notes on its files are gone" in result.stderr
+    assert site.rows() == ROWS[:8]
+    shutil.copytree(aside, notes, dirs_exist_ok=True)
+    site.finish()
+    assert site.rows() == ROWS
+
+
+def test_a_file_that_is_moved_away_needs_no_notes(site):
+    site.cut_power(TABLE)
+    shutil.rmtree(*site.path.glob("job/.polder-changes-*"))
+    (site.out / "table").unlink()
+    site.finish()
+    assert site.rows() == ["None", *ROWS[5:]]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="resume-fails-for-good-on-a-folder-that-was-renamed-after-the-save"
+)
+def test_a_folder_that_was_filled_and_renamed_after_the_save(site):
+    site.cut_power(
+        """
+    if (n, rank) == (4, 0):
+        os.makedirs("parts", exist_ok=True)
+    if n == 5:
+        Path(f"parts/{rank}").write_text("a part")
+    if (n, rank) == (6, 0):
+        os.rename("parts", "done")
+"""
+    )
+    site.finish()
+    assert sorted(path.name for path in site.out.rglob("*")) == [*"012345", "done"]
+
+
+def test_no_draft_is_taken_for_a_removed_restart_file(site):
+    site.cut_power(
+        """
+    if rank == 0 and n in (2, 4, 6):
+        assert not (n == 4 and os.path.exists("../go") and os.path.exists("restart-2"))
+        Path("new").write_text(str(n))
+        os.rename("new", f"restart-{n}")
+        Path(f"restart-{n - 4}").unlink(missing_ok=True)
+"""
+    )
+    (site.out / "new").write_text("4")  # as a rank that starts late finds it
+    site.finish()
+    kept = {path.name: path.read_text() for path in site.out.iterdir()}
+    assert kept == {"restart-4": "4", "restart-6": "6"}

@@ -80,6 +80,13 @@ def test_a_resume_may_add_or_drop_the_archive(site, first, second):
     assert site.rows() == ROWS
 
 
+def test_a_power_cut_may_keep_the_notes_of_rows_that_it_loses(site):
+    site.cut_power(TABLE)
+    (site.out / "table").write_text("".join(f"{row}\n" for row in ROWS[:5]))
+    site.finish()
+    assert site.rows() == ROWS
+
+
 def test_no_file_is_emptied_while_the_notes_are_missing(site):
     site.cut_power(TABLE)
     [notes] = site.path.glob("job/.polder-changes-*")

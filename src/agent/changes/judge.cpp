@@ -27,15 +27,6 @@ bool was_removed_from_outside(const Notebook& notebook, const std::string& name)
          !stamp_of_link(name);
 }
 
-// A power cut can leave a file shorter than any change has.
-bool is_intact(const Notes& notes, const std::string& name) {
-  const std::optional<FileStamp> stamp = stamp_of_link(name);
-  return stamp && any(notes, [&](const Author&, const Note& note) {
-           return note.has_written && (!stamp->is_file() || note.holder != Holder::kNobody ||
-                                       note.size_left.value_or(0) <= stamp->size);
-         });
-}
-
 bool is_held_by(const Notes& notes, Holder holder) {
   return any(notes, [&](const Author&, const Note& note) { return note.holder == holder; });
 }
@@ -182,6 +173,19 @@ bool Judge::is_overtaken(const std::string& name, Kind kind) const {
     }
   }
   return is_shared && is_appended_to;
+}
+
+// A power cut can leave a file shorter than any change has. But the note of a change after the save
+// may outlive its bytes, and says nothing of those that were synced.
+bool Judge::is_intact(const Notes& notes, const std::string& name) const {
+  const std::optional<FileStamp> stamp = stamp_of_link(name);
+  return stamp && any(notes, [&](const Author& author, const Note& note) {
+           const Moment* const end = end_of_standing(author);
+           const bool is_beyond_save = end != nullptr && note.last.boundaries >= end->boundaries;
+           return note.has_written && (!stamp->is_file() || note.holder != Holder::kNobody ||
+                                       note.size_left.value_or(0) <= stamp->size ||
+                                       (is_beyond_save && stamp->size > 0));
+         });
 }
 
 bool Judge::is_filled(const std::string& name) const {

@@ -132,6 +132,7 @@ class Judge {
   bool is_followed(const Notes& notes) const;
   bool begins_with_standing_change(const Author& author, const Note& note) const;
   bool is_overtaken(const std::string& name, Kind kind) const;
+  bool is_intact(const Notes& notes, const std::string& name) const;
   bool is_saved(const std::string& name, Kind kind) const;
   bool is_still_shown(const std::string& name, Kind kind) const;
   bool shares_fate_of_folder(const std::string& name, Kind kind) const;

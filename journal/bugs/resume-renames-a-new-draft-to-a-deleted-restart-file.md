@@ -8,6 +8,6 @@
 
 **Fix.** It has the direction.
 
-**Cost.** Renames in notes of 0.4.0 are not taken back, as they were not by that release.
+**Cost.** One more name in the note of a rename.
 
 **Test.** `test_no_draft_is_taken_for_a_removed_restart_file` in `tests/faults/test_resumed_files.py`. A first version played the race itself, and passed without the fix: Python's ranks all read the notes at their imports.

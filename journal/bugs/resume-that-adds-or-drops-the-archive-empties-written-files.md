@@ -6,8 +6,8 @@
 
 **Cause.** The notes' place followed this run's flags. With no notes, the way back's opening emptied the file.
 
-**Fix.** A resume goes on with the notes where they are. Under `--local`, where every machine sees all notes, a way back that would empty a file while none of an earlier run is left fails the job first.
+**Fix.** A resume goes on with the notes where they are. Under `--local`, where every machine sees all notes, a way back that would empty a file with no note fails the job first. That covers a job of 0.4.0, which kept no notes and lost its rows in the same way. A first version let every run pass that accepts a change, and so missed it.
 
-**Cost.** A job of 0.3.0 or earlier, which kept no notes, can get that message at its second resume. Still open: missing notes go unnoticed on several hosts, where a new host rightly has none, and in a run that accepts a change.
+**Cost.** An upgraded job that writes a file before its loops is refused until that file is moved away. Still open: missing notes go unnoticed on several hosts, where a new host rightly has none.
 
 **Test.** `tests/faults/test_resumed_files.py`.

@@ -52,8 +52,9 @@ class Site:
             prefix=["env", "--chdir", self.out],
         )
 
-    def cut_power(self, act, options=""):
-        (self.path / "program.py").write_text(PROGRAM.format(act=act))
+    def cut_power(self, act=None, options=""):
+        if act:
+            (self.path / "program.py").write_text(PROGRAM.format(act=act))
         job = self.start(options)
         wait_until(lambda: len([*self.path.glob("at-*")]) == 6, "the gate")
         job.wait_for(lambda now: now["saved"] == 4)
@@ -87,12 +88,13 @@ def test_a_power_cut_may_keep_the_notes_of_rows_that_it_loses(site):
     assert site.rows() == ROWS
 
 
-def test_no_file_is_emptied_while_the_notes_are_missing(site):
+@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
+def test_no_file_is_emptied_while_the_notes_are_missing(site, options):
     site.cut_power(TABLE)
     [notes] = site.path.glob("job/.polder-changes-*")
     aside = notes.rename(site.path / "aside")
-    result = site.start("").finish()
-    assert result.status == 1 and "notes on its files are gone" in result.stderr
+    result = site.start(options).finish()
+    assert result.status == 1 and "no note of what it holds" in result.stderr
     assert site.rows() == ROWS[:8]
     shutil.copytree(aside, notes, dirs_exist_ok=True)
     site.finish()
@@ -105,6 +107,16 @@ def test_a_file_that_is_moved_away_needs_no_notes(site):
     (site.out / "table").unlink()
     site.finish()
     assert site.rows() == ["None", *ROWS[5:]]
+
+
+def test_what_is_made_anew_without_notes_is_missed_only_once(site):
+    site.cut_power('    if n is None: Path("settings").write_text("of all ranks")')
+    shutil.rmtree(*site.path.glob("job/.polder-changes-*"))
+    for path in site.out / "settings", site.path / "go", *site.path.glob("at-*"):
+        path.unlink()
+    site.cut_power()
+    site.finish()
+    assert (site.out / "settings").read_text() == "of all ranks"
 
 
 @pytest.mark.xfail(

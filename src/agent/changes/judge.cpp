@@ -284,19 +284,22 @@ bool Judge::is_taken_back(const Notes& notes) const {
   });
 }
 
-// The first execution made the same change, and noted it. A run that may differ can follow a
-// release that kept no notes.
+bool Judge::expects_notes_on(const std::string& name) const {
+  return worker_.is_on_way_back && run_.sees_all_files && run_.origins.front().stretch > 0 &&
+         notebook_.notes_on(name).empty();
+}
+
+// A program that clears a folder also meets what its user has put there since.
 bool Judge::lacks_notes_for(const std::string& name, Kind kind) const {
-  if (!worker_.is_on_way_back || !run_.sees_all_files || run_.may_differ ||
-      run_.origins.front().stretch == 0 || !replaces(kind) || !notebook_.notes_on(name).empty())
-    return false;
-  const auto has_earlier_note = [&](const auto& entry) {
-    return any(entry.second,
-               [&](const Author& author, const Note&) { return author.run != run_.id; });
+  if (!replaces(kind) || !expects_notes_on(name)) return false;
+  const auto has_earlier_write = [&](const auto& entry) {
+    return any(entry.second, [&](const Author& author, const Note& note) {
+      return author.run != run_.id && note.has_written;
+    });
   };
   const std::optional<FileStamp> stamp = stamp_of_link(name);
   return stamp && stamp->is_file() && stamp->size > 0 &&
-         std::ranges::none_of(notebook_.all(), has_earlier_note);
+         (kind == Kind::kReplace || std::ranges::none_of(notebook_.all(), has_earlier_write));
 }
 
 Verdict Judge::verdict_on(const std::string& name, Kind kind) const {

@@ -55,7 +55,9 @@ class Judge {
 
   bool is_taken_back(const Notes& notes) const;
 
-  // Whether the way back would change bytes of an earlier run, all of whose notes are gone.
+  // A way back only repeats changes. Whether this name has no note although all are in sight, and
+  // whether the change would then destroy bytes of which nothing is known.
+  bool expects_notes_on(const std::string& name) const;
   bool lacks_notes_for(const std::string& name, Kind kind) const;
 
   // Whether a later change stands, and would be lost if this one were made after it.

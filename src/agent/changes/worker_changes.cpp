@@ -60,12 +60,12 @@ bool is_untouched(const std::string& name, const std::optional<FileStamp>& befor
 }
 
 [[noreturn]] void refuse_without_notes(const std::string& name) {
-  throw UsageError(fmt::format(
-      "the program would empty or remove {} on its way back to the save, and the job's notes on "
-      "its "
-      "files are gone. Put the hidden folder {}JOB back, and resume. Or move that file away, and "
-      "the new one lacks what saved supersteps wrote",
-      name, input_socket::kNotebookPrefix));
+  throw UsageError(
+      fmt::format("the program would empty or remove {} on its way back to the save, and the job "
+                  "has no note of what it holds. If the hidden folder {}JOB was lost, put it back "
+                  "and resume. If not, as after an upgrade from 0.4.0 or earlier, move that file "
+                  "away and resume. The new one then lacks what saved supersteps wrote",
+                  name, input_socket::kNotebookPrefix));
 }
 
 [[noreturn]] void refuse_unknown(const std::string& name) {
@@ -401,8 +401,13 @@ bool WorkerChanges::is_overtaken(const Change& change) {
   if (missed_ && would_lack_missed_file(change)) return true;
   const Verdict verdict = informed_judge_of(change.name).verdict_on(change.name, change.kind);
   if (verdict == Verdict::kSpoilt) refuse_spoilt(change.name);
-  if (judge_of(change.name).lacks_notes_for(change.name, change.kind))
-    refuse_without_notes(change.name);
+  const auto lacks_notes = [&] {
+    return judge_of(change.name).lacks_notes_for(change.name, change.kind);
+  };
+  if (change.renamed_with.empty() && lacks_notes()) {
+    context_.notebook_for(change.name).refresh();
+    if (lacks_notes()) refuse_without_notes(change.name);
+  }
   return verdict == Verdict::kOvertaken ||
          (!judge_of(change.name).is_repeat(change.name) && comes_too_late(change));
 }
@@ -423,6 +428,10 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   if (!is_in_vain) renamed_with.empty() ? unsynced_.add(name) : unsynced_.add_tree(name);
   if (execution_.is_on_way_back) {
     if (kind != Kind::kRemove) note_if_remade(name);
+    if (kind != Kind::kRemove && judge_of(name).expects_notes_on(name)) {
+      notebook.add(name, author(), {.first = execution_.start, .last = execution_.start});
+      return context_.flush(notebook);
+    }
     if (!is_repeat || !replaces(kind)) return;
     const Moment start = judge_of(name).moment_of_changes();
     notebook.add(name, author(),

@@ -1,6 +1,6 @@
 # An edit of a large input that is undone between two checks goes unseen
 
-**Open.**
+**Open** for mappings, for `fgets`, `fscanf` and the like, and for MPI programs. Fixed for `read`, `pread` and `fread`.
 
 **Found by** reading the code, by a model.
 
@@ -8,8 +8,11 @@
 
 **Cause.** All that is left is another time stamp, as after a `touch`, or nothing.
 
-**Fix.** None. inotify would tell of a `write` on this host, but also when a feed writes the same bytes again, which must not end a forecast. Only a check of each read would tell them apart.
+**Fix.** The preloaded library looks at the file's time of change around each of those reads. If it has moved, the agent compares the bytes before the read returns. `pread` then reads again.
+For the other two an edit still passes if it begins after the call does, and is undone before the agent has read that far.
 
-**Cost.** None.
+inotify does not serve: `touch -m`, and a feed that writes the same bytes again, raise the same event as an edit, and must not end a forecast. A load through a mapping makes no call.
 
-**Test.** `test_an_edit_that_is_undone_at_once_is_noticed` in `tests/faults/test_updated_inputs.py`, which is expected to fail.
+**Cost.** One or two `fstat` for each such read of a file. After a touch, a read waits until the agent has read the whole file.
+
+**Test.** `test_an_edit_that_is_undone_at_once_is_noticed` in `tests/faults/test_updated_inputs.py`. Its case of a mapping is expected to fail.

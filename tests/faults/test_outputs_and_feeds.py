@@ -93,7 +93,7 @@ UNHEARD = pytest.mark.xfail(strict=True, reason="unheard-write-to-an-opened-argu
         "libc['__dprintf_chk'](_file, 1, b'%d', 1)",
         "os.dup2(_file, 2); libc.perror(b'1')",
         pytest.param("subprocess.run('echo 1 > out', shell=True, env={})", marks=UNHEARD),
-        pytest.param("open('link', 'w').write('1')", marks=UNHEARD),
+        "open('link', 'w').write('1')",
     ],
     ids=["dprintf", "fortified", "stderr", "child without variables", "hard link"],
 )
@@ -124,7 +124,18 @@ def test_an_old_result_that_the_job_never_reads_may_change(model):
     model.expect_first_version()
 
 
-@pytest.mark.xfail(strict=True, reason="fortran-input-is-lent-needlessly")
+def test_the_job_may_write_to_any_of_many_old_results(model):
+    model.write("out", "0")
+    body = """
+        for _other in range(300):
+            os.close(os.open(str(_other), os.O_RDWR | os.O_CREAT))
+        _file = os.open("out", os.O_RDWR)
+        rate = lambda: os.pwrite(_file, b"1", 0)
+    """
+    model.launch(body, "out")
+    expect_to_stay_finished(model)
+
+
 @pytest.mark.parametrize("others, command", [(300, ""), (0, "os.system('true')")])
 def test_an_edit_is_noticed_whatever_else_the_program_does(model, others, command):
     model.write("rain", "1")

@@ -1,6 +1,10 @@
 """A file is an input until the job writes to it, however it was opened or named."""
 
+import os
 import shutil
+import textwrap
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -94,28 +98,66 @@ def test_an_edit_of_a_mapped_file_is_noticed(model):
     model.expect_refusal("rain")
 
 
-@pytest.mark.xfail(strict=True, reason="it passes for a write of the stream")
-def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model):
-    reading = "_file = libc.fileno(libc.fopen(b'rain', b'r+'))"
+INHERITED = pytest.mark.xfail(strict=True, reason="edit-of-a-lent-input-passes-for-the-jobs-own")
+
+
+@pytest.mark.parametrize("command", ["", pytest.param("os.system('true')", marks=INHERITED)])
+def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model, command):
+    reading = f"_file = libc.fileno(libc.fopen(b'rain', b'r+'))\n{command}"
     edit_while_the_job_reads(model, f"{reading}\nrate = lambda: int(os.pread(_file, 1, 0))")
     model.expect_refusal("rain")
 
 
-@pytest.mark.xfail(strict=False, reason="only a check that comes in between sees it")
-def test_an_edit_that_is_undone_at_once_is_noticed(model):
+@pytest.mark.parametrize(
+    "read",
+    [
+        "os.pread(_file, 1, 0)",
+        "os.read(_file, 1)",
+        "np.fromfile('rain', np.uint8, 1)[0] - 48",
+        "libc.fread(_byte, 1, 1, _stream) * int(_byte.value)",
+        pytest.param(
+            "_cells[0] - 48", marks=pytest.mark.xfail(reason="edit-that-is-undone-goes-unseen")
+        ),
+    ],
+    ids=["pread", "read", "opening", "fread", "mapping"],
+)
+def test_an_edit_that_is_undone_at_once_is_noticed(model, read):
     model.write("rain", "1" * LARGE)
-    body = """
+    body = f"""
         _file = os.open("rain", os.O_RDONLY)
-        _outsider = os.open(f"/proc/self/fd/{_file}", os.O_WRONLY)  # which the agent does not hear
+        _stream, _byte = libc.fopen(b"rain", b"r"), ctypes.create_string_buffer(2)
+        _cells = np.memmap("rain", mode="r")
+        _outsider = os.open(f"/proc/self/fd/{{_file}}", os.O_WRONLY)  # which the agent does not hear
         def rate():
             if step.number != 5 or job.rank != 0:
                 return 1
             os.pwrite(_outsider, b"2", 0)
-            return int(os.pread(_file, 1, 0)) * os.pwrite(_outsider, b"1", 0)
+            return int({read}) * os.pwrite(_outsider, b"1", 0)
     """
-    model.start(body, "rain")
+    model.start(STREAMS + textwrap.dedent(body), "rain")
     model.finish()
     model.expect_refusal("rain")
+
+
+@pytest.mark.parametrize("way", ["touch", "same bytes"])
+def test_an_input_may_be_stamped_all_the_time(model, way):
+    model.write("rain", "1" * LARGE)
+    model.start("_file = os.open('rain', 0)\nrate = lambda: int(os.pread(_file, 1, 0))", "rain")
+    file = os.open(model.folder / "rain", os.O_WRONLY)
+    is_over = threading.Event()
+
+    def stamp():
+        while not is_over.is_set():
+            os.utime(file) if way == "touch" else os.pwrite(file, b"1", 0)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stamp)
+        try:
+            model.job.wait_for_superstep(model.job.status()["superstep"] + 8)
+        finally:
+            is_over.set()
+    os.close(file)
+    model.expect_first_version()
 
 
 def test_a_write_to_a_file_that_has_changed_is_refused(model):
@@ -134,8 +176,12 @@ WRITERS = (
     STREAMS
     + """
 import mmap, subprocess
-def to_stream(stream):
-    libc.fputc(49, stream), libc.fclose(stream)
+def to_stream(stream, put=lambda to: libc.fputc(49, to)):
+    put(stream), libc.fclose(stream)
+def by(put):
+    return lambda file, name: to_stream(libc.fopen(name.encode(), b"r+"), put)
+def spawn(file):
+    os.waitpid(os.posix_spawnp("printf", ["printf", "1"], {}, file_actions=[(2, file, 1)]), 0)
 _writers = [
     lambda file, name: os.write(file, b"1"),
     lambda file, name: os.write(os.dup(file), b"1"),
@@ -148,6 +194,14 @@ _writers = [
     lambda file, name: to_stream(libc.fdopen(file, b"r+")),
     lambda file, name: to_stream(libc.fopen(name.encode(), b"r+")),
     lambda file, name: subprocess.run(["printf", "1"], stdout=file),
+    lambda file, name: spawn(file),
+    lambda file, name: np.array([49], np.uint8).tofile(open(file, "r+b", closefd=False)),
+    by(lambda to: libc.fwrite(b"1", 1, 1, to)),
+    by(lambda to: libc.fputs(b"1", to)),
+    by(lambda to: libc.fprintf(to, b"%d", 1)),
+    by(lambda to: libc["__fprintf_chk"](to, 1, b"%d", 1)),
+    by(lambda to: libc["__overflow"](to, 49)),
+    by(lambda to: libc.fwprintf(to, "%d", 1)),
 ]
 """
 )
@@ -155,7 +209,7 @@ _writers = [
 
 @pytest.mark.parametrize("place", ["arguments", "small folder", "large folder"])
 def test_the_job_may_write_in_any_way_to_what_it_has_read(model, place):
-    names = [f"data/{number}" for number in range(WRITERS.count("lambda"))]
+    names = [f"data/{number}" for number in range(WRITERS.count("),\n"))]
     for name in names:
         model.write(name, "0")
     model.write("one", "1")

@@ -1,6 +1,8 @@
 """One job never mixes two versions of its code or inputs."""
 
 import os
+import py_compile
+import zipfile
 
 import pytest
 
@@ -174,3 +176,24 @@ def test_a_worker_that_cannot_be_given_copies_is_refused(model):
     model.write("model.py", (model.folder / "model.py").read_text().replace(": 1", ": 2"))
     model.lose_a_machine()
     model.expect_refusal("model.py")
+
+
+@pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", "zip"])
+def test_a_module_that_is_not_loaded_from_its_source_keeps_its_version(model, form):
+    source = model.folder / ("river.py" if form == "unchecked bytecode" else "source/river.py")
+
+    def build(rate):
+        model.write(source, f"rate = lambda: {rate}")
+        if form == "zip":
+            with zipfile.ZipFile(model.folder / "modules.zip", "w") as archive:
+                archive.write(source, source.name)
+        else:
+            target = model.folder / "river.pyc" if form == "bytecode" else None
+            unchecked = py_compile.PycInvalidationMode.UNCHECKED_HASH
+            py_compile.compile(source, target, invalidation_mode=unchecked)
+
+    build(1)
+    model.start("sys.path.append('modules.zip')\nfrom river import rate")
+    build(2)
+    model.lose_a_machine()
+    model.expect_first_version()

@@ -233,6 +233,7 @@ void Checker::excuse(const std::string& argument) {
 Answer Checker::answer(const Question& question) {
   const input_socket::Request& request = question.request;
   if (request.starts_child()) return lend_to_child(question.process);
+  if (request.reads() && question.parts.size() == 1) return read_on(question.parts[0].number);
   const std::string path = request.path.data();
   if (is_kept_by_polder(path) || (request.act == Act::kStatLink && !arguments_.may_be_one(path)))
     return {};
@@ -263,6 +264,8 @@ Answer Checker::answer(const Question& question) {
   }
 
   Answer answer = act_on(name, question);
+  if (request.act == Act::kWrite && !request.renames() && write_same_file(name))
+    answer.needs_store = true;
   if (!input_socket::changes(request.act)) return answer;
   forget_versions(name);
   for (const std::string& argument : arguments_.touched_by(name, request.act != Act::kMake)) {
@@ -344,6 +347,8 @@ Answer Checker::read(const std::string& name, const Question& question) {
       return read_from_folder(*folder, name, question);
     } else if (opens && arguments_.contains(name)) {
       note_file(name, Kind::kData, true);
+    } else if (opens) {
+      note_if_compiled(name, question);
     }
   }
   if (is_module(name) && find(name)) process.sees_first(name);
@@ -365,6 +370,13 @@ Answer Checker::read(const std::string& name, const Question& question) {
                                                     : hold(name, file);
   if (digest != record->digest) refuse(name);
   return {};
+}
+
+// A worker has found another time stamp on a file that it is reading.
+Answer Checker::read_on(std::uint64_t inode) {
+  if (!held_.has(inode)) return {kNowhere};
+  if (const std::optional<std::string> name = held_.find_edited(inode)) refuse(*name);
+  return {input_socket::kDone};
 }
 
 // A link is shown as it is, and so is a file that has not changed.

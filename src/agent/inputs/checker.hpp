@@ -86,6 +86,7 @@ class Checker {
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
+  Answer read_on(std::uint64_t inode);
   Answer read_entry(const std::string& name);
   Answer write(const std::string& name);
   Answer add_to_folder(const std::string& name);
@@ -106,6 +107,7 @@ class Checker {
   void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
   void refuse_if_new(const std::string& module) const;
   std::optional<Answer> note_script(const std::string& name, const Process& process);
+  void note_if_compiled(const std::string& name, const Question& question);
   void list_code(const std::string& folder);
   void load(const std::string& path, std::optional<std::string> role, const Question& question);
   std::optional<std::string> role_of_library(const input_socket::Request& request) const;
@@ -121,6 +123,7 @@ class Checker {
   Answer update_copy(const std::string& name, const Question& question);
   Answer lend(const std::string& name, bool to_a_mapping);
   Answer lend_to_child(pid_t process);
+  bool write_same_file(const std::string& name);  // whether that was opened as an input
   std::vector<std::string> closed_files();
   void watch_log(const std::string& name);  // if it is a database
 

@@ -3,6 +3,7 @@
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
+#include "agent/inputs/code/compiled_modules.hpp"
 #include "agent/inputs/code/module_lists.hpp"
 #include "agent/inputs/code/modules.hpp"
 
@@ -51,6 +52,14 @@ std::optional<Answer> Checker::note_script(const std::string& name, const Proces
   if (has_appeared(ledger_, name)) return hide(name, "--accept-changed-program");
   note_file(name, Kind::kCode, !is_installed(name));
   return std::nullopt;
+}
+
+// An installed module has no copy of its source, so a change to that is refused anyway.
+void Checker::note_if_compiled(const std::string& name, const Question& question) {
+  if (is_bytecode_without_source(name) || (!is_installed(name) && is_unchecked_bytecode(name)) ||
+      (question.request.place != input_socket::Place::kInObserve && is_zip_with_modules(name))) {
+    note_file(name, Kind::kCode, !is_installed(name));
+  }
 }
 
 void Checker::list_code(const std::string& folder) {

@@ -73,6 +73,7 @@ enum class Place : std::uint8_t {
 using Path = std::array<char, PATH_MAX>;
 
 // Flags of a request, which mean nothing else for a file.
+inline constexpr int kReading = O_RDONLY | O_SYNC | O_EXCL;
 inline constexpr int kPlugIn = O_RDONLY | O_NOCTTY;
 inline constexpr int kMapping = O_RDONLY | O_ASYNC;
 inline constexpr int kAfterUnheard =
@@ -97,8 +98,10 @@ struct Request {
   bool starts_child() const { return act == Act::kSetAttribute && flags == O_WRONLY; }
   bool syncs() const { return act == Act::kEndStretch && flags == O_SYNC; }
 
-  // Of kUpdate: the process will not say when it writes. Streams never have this flag here, and
-  // shells hand descriptors on to them.
+  // See os/preload/checked_reads.hpp. Its part has the inode. The answer for an input is kDone.
+  bool reads() const { return act == Act::kOpen && flags == kReading; }
+
+  // Of kUpdate: the process will not say when it writes. Every opening has this flag here.
   bool lends() const { return (flags & O_CLOEXEC) == 0; }
   bool maps() const { return flags == kMapping; }
   // Of kLoad: no other code needs it by name, so the program has loaded it itself.

@@ -20,6 +20,7 @@
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
+#include "os/preload/checked_reads.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
@@ -48,7 +49,8 @@ class Redirected {
  public:
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const char* answer = polder::input_socket::ask(act, folder, path, {flags}, other_);
+    const int told = act == Act::kUpdate ? flags | O_CLOEXEC : flags;  // see Request::lends
+    const char* answer = polder::input_socket::ask(act, folder, path, {told}, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     if (!is_copy() && divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
@@ -155,6 +157,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     note_opening(descriptor, flags);
     order_writes(descriptor, flags);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
+    check_reads(descriptor, before != 0 && file.path() == path);
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
       polder::write_notice::tell_of_open_file(descriptor);

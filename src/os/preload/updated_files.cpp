@@ -2,6 +2,7 @@
 #include "os/preload/updated_files.hpp"
 
 #include <aio.h>
+#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
@@ -31,6 +32,16 @@ using input_socket::Act;
 std::array<std::atomic<std::uint64_t>, 256> unwritten;
 std::atomic<int> unwritten_count = 0;
 
+// Once a file has found no place there, any that is open to read and write may be one of them,
+// unless the agent has been told of a write to it. That is kept by descriptor, modulo the size.
+std::atomic<bool> has_overflowed = false;
+std::array<std::atomic<std::uint64_t>, 1 << 12> told;
+
+bool has_unwritten() {
+  return unwritten_count.load(std::memory_order_relaxed) != 0 ||
+         has_overflowed.load(std::memory_order_relaxed);
+}
+
 // By descriptor, also of a stand-in.
 std::array<std::atomic<bool>, 1 << 12> only_read;
 
@@ -50,9 +61,16 @@ std::uint64_t key_of_open_file(int descriptor) {
   input_socket::ask(act, folder, path, {flags}, unused);
 }
 
+bool may_be_unlisted(int descriptor, std::uint64_t key) {
+  struct stat status {};
+  return has_overflowed && key != 0 && told[descriptor % told.size()] != key &&
+         (::syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR &&
+         ::syscall(SYS_fstat, descriptor, &status) == 0 && status.st_nlink > 0;
+}
+
 // It stays listed until the agent has answered, so that no other thread writes sooner.
 void tell_if_unwritten(Act act, int descriptor, int flags = O_RDONLY) {
-  if (unwritten_count.load(std::memory_order_relaxed) == 0) return;
+  if (!has_unwritten()) return;
   const int error = errno;
   std::uint64_t key = key_of_open_file(descriptor);
   auto* const place =
@@ -60,6 +78,9 @@ void tell_if_unwritten(Act act, int descriptor, int flags = O_RDONLY) {
   if (place != unwritten.end()) {
     tell(act, descriptor, ".", flags);
     if (act == Act::kWrite && place->compare_exchange_strong(key, 0)) --unwritten_count;
+  } else if (may_be_unlisted(descriptor, key)) {
+    tell(act, descriptor, ".", flags);
+    if (act == Act::kWrite) told[descriptor % told.size()] = key;
   }
   errno = error;
 }
@@ -74,6 +95,11 @@ int written(int descriptor) {
 int lent(int descriptor, int flags = O_RDONLY) {
   tell_if_unwritten(Act::kUpdate, descriptor, flags);
   return descriptor;
+}
+
+// `printf` and `perror` write to whatever has those numbers.
+bool is_of_a_standard_stream(int descriptor) {
+  return descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO;
 }
 
 // NumPy writes through a stream of its own, on a duplicate.
@@ -92,6 +118,13 @@ const auto next_dup2 = POLDER_NEXT(dup2);
 
 }  // namespace
 
+// Only the first bytes in its buffer need a look.
+FILE* written(FILE* stream) {
+  if (has_unwritten() && stream->_IO_write_ptr == stream->_IO_write_base)
+    tell_if_unwritten(Act::kWrite, stream->_fileno);
+  return stream;
+}
+
 void note_opening(int descriptor, int flags) {
   if (static_cast<std::size_t>(descriptor) < only_read.size())
     only_read[descriptor] = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;
@@ -102,14 +135,16 @@ void watch_for_writes(int descriptor, int folder, const char* path, bool is_dive
   // Shared memory is opened by such paths, and must not be taken for an input's copy.
   const std::string_view given = path;
   if (key == 0 || given.starts_with("/proc/") || given.starts_with("/dev/fd/")) return;
-  if (is_diverted) return tell(Act::kUpdate, folder, path);
+  if (is_diverted || is_of_a_standard_stream(descriptor)) tell(Act::kUpdate, folder, path);
+  if (is_diverted) return;
   if (std::find(unwritten.begin(), unwritten.end(), key) != unwritten.end()) return;
   for (std::atomic<std::uint64_t>& place : unwritten) {
     if (std::uint64_t free = 0; !place.compare_exchange_strong(free, key)) continue;
     ++unwritten_count;
     return;
   }
-  tell(Act::kUpdate, folder, path);
+  told[descriptor % told.size()] = 0;
+  has_overflowed = true;
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
@@ -203,15 +238,19 @@ int __dprintf_chk(int file, int level, const char* format, ...) {  // NOLINT
   return count;
 }
 
-// The streams `stdout` and `stderr` write to whatever has their numbers.
 int dup2(int file, int number) noexcept {
-  if (number == STDOUT_FILENO || number == STDERR_FILENO) lent(file);
+  if (is_of_a_standard_stream(number)) lent(file);
   return (next_dup2 != nullptr ? next_dup2 : POLDER_NEXT(dup2))(file, number);
+}
+
+int posix_spawn_file_actions_adddup2(posix_spawn_file_actions_t* actions, int file,
+                                     int number) noexcept {
+  return POLDER_NEXT(posix_spawn_file_actions_adddup2)(actions, lent(file), number);
 }
 
 FILE* fdopen(int file, const char* mode) noexcept {
   if (mode[0] != 'r') note_writing_stream(file);
-  return POLDER_NEXT(fdopen)(lent(file), mode);
+  return POLDER_NEXT(fdopen)(file, mode);
 }
 
 void* mmap(void* address, size_t length, int protection, int flags, int file,

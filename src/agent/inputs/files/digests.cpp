@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <utility>
 
 #include "model/bytes.hpp"
 
@@ -37,11 +38,13 @@ std::optional<std::uint64_t> read_digest(const std::filesystem::path& path, std:
 std::optional<std::uint64_t> digest_of_one_version(
     const std::filesystem::path& path,
     const std::function<std::optional<std::uint64_t>(const FileStamp&)>& digest) {
+  std::optional<std::uint64_t> last;
   for (int reads = 0; reads < kMostReads; ++reads) {
     const std::optional<FileStamp> stamp = fresh_stamp_of(path);
     if (!stamp || !stamp->is_file()) return std::nullopt;
     const std::optional<std::uint64_t> result = digest(*stamp);
     if (is_as_stamped(fresh_stamp_of(path), *stamp)) return result;
+    if (result && std::exchange(last, result) == result) return result;  // it is only being touched
   }
   return digest_of_text(std::to_string(now_ns()));  // it has no one version, so it equals none
 }

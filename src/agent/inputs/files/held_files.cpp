@@ -65,6 +65,17 @@ std::optional<std::string> HeldFiles::find_edited(Check check) {
   return std::nullopt;
 }
 
+std::optional<std::string> HeldFiles::find_edited(std::uint64_t inode) {
+  for (auto& [key, file] : files_) {
+    if (key.second == inode && is_edited(file, Check::kQuick)) return key.first;
+  }
+  return std::nullopt;
+}
+
+bool HeldFiles::has(std::uint64_t inode) const {
+  return std::ranges::any_of(files_, [&](const auto& one) { return one.first.second == inode; });
+}
+
 bool HeldFiles::is_edited(File& file, Check check) {
   const auto look = [&] {
     const auto now = file.descriptor ? stamp_of(file.descriptor) : stamp_of(file.path);

@@ -31,6 +31,8 @@ class HeldFiles {
   // The name of one whose bytes have changed. A file that takes its name does no harm, since
   // whoever has the old one open keeps that.
   std::optional<std::string> find_edited(Check check);
+  std::optional<std::string> find_edited(std::uint64_t inode);
+  bool has(std::uint64_t inode) const;
 
  private:
   struct File {

@@ -1,0 +1,14 @@
+# A restarted worker loads an edited module from bytecode or a zip file
+
+**Found by** independent testing of inputs, by a model.
+
+**How it showed.** A module was rebuilt while the job ran, and a worker that started again loaded the new one. Only the check of replays noticed, as "not deterministic". That happened for
+a `.pyc` with no source, for one that is not checked against its source, and for a zip file that the program adds to `sys.path`. Edits of plain scripts and modules, in place or by a rename, were all caught.
+
+**Cause.** The agent knew Python code by the ending `.py`, and a zip file only from `PYTHONPATH`.
+
+**Fix.** Those three count as code, and the job goes on with its copy. A zip file counts if its table of contents names a module.
+
+**Cost.** The agent reads five bytes of each cached module outside `site-packages`, and the last MiB of each zip file that is opened.
+
+**Test.** `test_a_module_that_is_not_loaded_from_its_source_keeps_its_version` in `tests/faults/test_versions.py`.

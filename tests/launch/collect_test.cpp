@@ -372,6 +372,14 @@ TEST_P(ReplacementTest, AnUnchangedFileIsDroppedInTheEnd) {
   EXPECT_THAT(collected(), ElementsAre("file"));
 }
 
+TEST_P(ReplacementTest, ACopyOfTheWholeFolderIsNoWrite) {
+  collect();
+  fs::rename(here_, top_ / "original");
+  fs::copy(top_ / "original", here_, fs::copy_options::recursive);
+  EXPECT_EQ(verdict(), "");
+  EXPECT_THAT(collected(), ElementsAre("file"));
+}
+
 // O_PATH is the first half of an open: it finds the file, and no lease shows it.
 TEST_P(ReplacementTest, AnOpenThatWasHeldUpPastTheSwapLosesNothing) {
   const Descriptor found(::open(file_.c_str(), O_PATH | O_CLOEXEC));

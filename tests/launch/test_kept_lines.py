@@ -61,3 +61,20 @@ def test_lines_in_a_shared_folder_that_no_agent_takes_are_printed(lab, launch, t
     (keeper / "output").unlink()
     lines = ticker.finish(launch(f"--scratch {scratch}", others))
     assert {*first.stdout.split(), *lines} == set(ticker.LINES)
+
+
+def test_a_resume_from_restored_hosts_prints_its_lines(lab, launch, ticker):
+    def run_a_little():
+        job = launch("")
+        wait_until(lambda: job.stdout, "a line")
+        job.launcher.terminate()
+        assert job.finish().status == 75
+
+    run_a_little()
+    for host in lab.names:
+        lab.run(host, "cp", "-a", "job", "backup")
+    run_a_little()
+    run_a_little()
+    for host in lab.names:
+        lab.run(host, "sh", "-ec", "rm -r job; mv backup job")
+    assert ticker.finish(launch("--accept-older-save"))[-1:] == ticker.LINES[-1:]

@@ -129,7 +129,7 @@ bool LineLog::write_new(LinePlace place, std::string_view lines, const WriteLine
       mark_.add(written);
       note(false);
     };
-    const bool is_late = mark_.has_printed_beyond(run, part.from);
+    const bool is_late = mark_.has_printed_beyond(run, part.from, present_run_);
     if (is_late ? !!append_lines(folders_.own / kUnreadOutputFile, text) : !write(text, note_piece))
       return false;
     mark_.add(part);
@@ -153,7 +153,8 @@ void LineLog::write_held(const WriteLines& write, std::uint64_t run) {
   for (const HeldLines& lines : held()) {
     const LinePlace& place = lines.place;
     const bool is_due = place.byte <= mark_.end_of(place.run).value_or(place.byte) ||
-                        place.run < run || mark_.has_printed_beyond(place.run, place.byte);
+                        place.run < run ||
+                        mark_.has_printed_beyond(place.run, place.byte, present_run_);
     if (!is_due || !write_file(lines, write)) return;
   }
 }

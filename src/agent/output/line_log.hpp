@@ -27,6 +27,9 @@ class LineLog {
   // So many after it are known to be `delivered`, which only a mark that was lost does not tell.
   void begin(std::uint64_t run, std::uint64_t byte = 0, std::uint64_t delivered = 0);
 
+  // After old disks were put back, runs that were given up may have higher ids than this one.
+  void set_present_run(std::uint64_t run) { present_run_ = run == 0 ? kAllRuns : run; }
+
   // Writes those that are new, or holds them. False if neither can be done.
   bool print(LinePlace place, std::string_view lines, const WriteLines& write);
 
@@ -59,6 +62,7 @@ class LineLog {
 
   LineFolders folders_;
   JobId job_;
+  std::uint64_t present_run_ = kAllRuns;
   std::vector<Descriptor> files_;  // the first has the lock
   PrintedMark mark_;               // as of the last turn. It has what the disk may have refused
 };

@@ -55,9 +55,11 @@ bool PrintedMark::is_well_formed() const {
          std::ranges::all_of(stretches(), [](const Stretch& one) { return one.from <= one.to; });
 }
 
-bool PrintedMark::has_printed_beyond(std::uint64_t run, std::uint64_t byte) const {
+bool PrintedMark::has_printed_beyond(std::uint64_t run, std::uint64_t byte,
+                                     std::uint64_t last_run) const {
   return std::ranges::any_of(stretches(), [&](const Stretch& printed) {
-    return printed.to > 0 && std::pair(printed.run, printed.to) > std::pair(run, byte);
+    return printed.to > 0 && printed.run <= last_run &&
+           std::pair(printed.run, printed.to) > std::pair(run, byte);
   });
 }
 

@@ -30,8 +30,8 @@ class PrintedMark {
   // The first part of `stretch` that is not printed. Empty if there is none.
   Stretch first_new(Stretch stretch) const;
 
-  // Or has given up a gap that goes beyond.
-  bool has_printed_beyond(std::uint64_t run, std::uint64_t byte) const;
+  // Or has given up a gap that goes beyond. Runs after `last_run` do not count.
+  bool has_printed_beyond(std::uint64_t run, std::uint64_t byte, std::uint64_t last_run) const;
 
   bool is_well_formed() const;
 

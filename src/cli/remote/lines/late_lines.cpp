@@ -58,6 +58,7 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
   const JobStatus status = read_job_status(folder).value_or(JobStatus());
   std::optional<LineLog> log = log_after(options, ending, status);
   if (!log) return ending;
+  log->set_present_run(run_of(status));
   LineSink output(STDOUT_FILENO, folder / kUnreadOutputFile, LineSink::Divert::kIfUnread,
                   [] { return signals().kill.load(); });
   const bool has_finished = ending.outcome == Outcome::kFinished;

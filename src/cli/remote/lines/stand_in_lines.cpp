@@ -73,6 +73,7 @@ bool StandInLines::print_in_order(const Lines& lines) try {
   if (lines.is_kept) {
     if (!log.hold(place, lines.text)) return false;
   } else if (std::exchange(job_, place.job) != place.job) {
+    log.set_present_run(place.run);
     log.begin(place.run);
   }
   if (lines.is_kept || lines.text.empty()) {

@@ -83,6 +83,15 @@ bool is_as_found(const fs::path& held, const FoundFile& found) {
          now.is_open <= found.is_open;
 }
 
+// The whole folder may have been copied since, or restored.
+bool is_or_copies(const fs::path& held, const FoundFile& found) {
+  if (is_as_found(held, found)) return true;
+  const FileStamp own = stamp_of_link(held).value_or(FileStamp());
+  if (!own.is_file()) return S_ISLNK(own.mode) && S_ISLNK(found.unfollowed.mode);
+  const FoundFile now = look_at(held);
+  return !own.is_same_file(found.stamp) && now.file == found.file && !now.is_open;
+}
+
 void sync_folder_of(const fs::path& path) {
   const Descriptor folder(::open(path.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
   checked(::fsync(folder.get()), "cannot write " + path.string());
@@ -145,8 +154,8 @@ std::vector<fs::path> Replacement::settle(const fs::path& folder) const {
       const bool has_other_name = stamp->links > 1 && stamp->is_same_file(found.stamp);
       if (found.is_open && is_open_for_writing(held) && is_as_found(held, found)) {
         is_pending = true;
-      } else if (has_other_name || is_as_found(held, found) ||
-                 (can_fetch_copy && is_as_found(held, copy))) {
+      } else if (has_other_name || is_or_copies(held, found) ||
+                 (can_fetch_copy && is_or_copies(held, copy))) {
         fs::remove(held);
       } else {
         create_directories_durably(result.parent_path());

@@ -127,7 +127,7 @@ def test_an_edit_that_is_undone_at_once_is_noticed(model, read):
         _file = os.open("rain", os.O_RDONLY)
         _stream, _byte = libc.fopen(b"rain", b"r"), ctypes.create_string_buffer(2)
         _cells = np.memmap("rain", mode="r")
-        _outsider = os.open(f"/proc/self/fd/{{_file}}", os.O_WRONLY)  # which the agent does not hear
+        _outsider = os.open(f"/proc/self/fd/{{_file}}", os.O_WRONLY)  # the agent does not hear it
         def rate():
             if step.number != 5 or job.rank != 0:
                 return 1

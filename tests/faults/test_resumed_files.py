@@ -1,10 +1,12 @@
 """A resume finds the notes on a program's files, and takes back the right renames."""
 
 import shutil
+import signal
 
 import pytest
 
-from local_cluster import wait_until
+from cli.test_cluster_form import reserve_ports  # noqa: F401
+from local_cluster import program, run, signal_processes, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
 # The job save is at 4, and the power is cut in 7.
@@ -42,13 +44,13 @@ class Site:
         self.start_job, self.path, self.out = start_job, path, path / "out"
         self.out.mkdir()
 
-    def start(self, options):
+    def start(self, options, fleet="--local 6", directory="job"):
         return self.start_job(
-            f"--shape 2x3 --local 6 --dead-after 20 --save-every job=4 {options}",
+            f"--shape 2x3 {fleet} --dead-after 20 --save-every job=4 {options}",
             *PYTHON,
             self.path / "program.py",
             env=PYTHON_ENV,
-            directory=self.path / "job",
+            directory=self.path / directory,
             prefix=["env", "--chdir", self.out],
         )
 
@@ -99,6 +101,35 @@ def test_no_file_is_emptied_while_the_notes_are_missing(site, options):
     shutil.copytree(aside, notes, dirs_exist_ok=True)
     site.finish()
     assert site.rows() == ROWS
+
+
+UNNOTICED = pytest.mark.xfail(
+    strict=True, reason="resume-that-adds-or-drops-the-archive-empties-written-files"
+)
+
+
+@pytest.mark.parametrize("options", [pytest.param("", marks=UNNOTICED), "--accept-changed-program"])
+def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options):  # noqa: F811
+    ports, key = [reserve_ports() for _ in range(6)], site.path / "key"
+    run(program("polder"), "keygen", key)
+    fleet = f"--machines 6 --key {key} --join " + ",".join(f"localhost:{at}" for at in ports[:3])
+
+    def start(more):
+        return [site.start(more, f"{fleet} --port {at} --domain d{at}", f"at{at}") for at in ports]
+
+    (site.path / "program.py").write_text(PROGRAM.format(act=TABLE))
+    hosts = start("")
+    wait_until(lambda: len([*site.path.glob("at-*")]) == 6, "the gate")
+    for host in hosts:
+        host.wait_for(lambda now: now["saved"] == 4)
+    for host in hosts:
+        signal_processes(host.processes(), signal.SIGSTOP)
+    for host in hosts:
+        host.kill()
+    (site.path / "go").touch()
+    shutil.rmtree(*site.out.glob(".polder-changes-*"))
+    assert 1 in [host.finish().status for host in start(options)]
+    assert site.rows() == ROWS[:8]
 
 
 def test_a_file_that_is_moved_away_needs_no_notes(site):

@@ -284,9 +284,11 @@ bool Judge::is_taken_back(const Notes& notes) const {
   });
 }
 
+// A new host rightly has none. But an upgrade is attended, and 0.4.0 kept none anywhere.
 bool Judge::expects_notes_on(const std::string& name) const {
-  return worker_.is_on_way_back && run_.sees_all_files && run_.origins.front().stretch > 0 &&
-         notebook_.notes_on(name).empty();
+  const bool may_be_upgrade = run_.may_differ && worker_.view == ViewNumber{};
+  return worker_.is_on_way_back && (run_.sees_all_files || may_be_upgrade) &&
+         run_.origins.front().stretch > 0 && notebook_.notes_on(name).empty();
 }
 
 // A program that clears a folder also meets what its user has put there since.

@@ -55,7 +55,7 @@ class Judge {
 
   bool is_taken_back(const Notes& notes) const;
 
-  // A way back only repeats changes. Whether this name has no note although all are in sight, and
+  // A way back only repeats changes. Whether this name has no note although it should, and
   // whether the change would then destroy bytes of which nothing is known.
   bool expects_notes_on(const std::string& name) const;
   bool lacks_notes_for(const std::string& name, Kind kind) const;

@@ -1,6 +1,8 @@
 // A variable that the program keeps has the values of the first run, from every save.
 #include <gmock/gmock.h>
 #include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -162,7 +164,18 @@ TEST(Keep, ALoopTakesMemoryOnlyForItsChangesAndWithinABound) {
   std::size_t growth = 0;
   EXPECT_EQ(run_loops_that_change(1, growth), "");
   EXPECT_LT(growth, 20 << 20);
+  rlimit memory{};
+  ::getrlimit(RLIMIT_RSS, &memory);
+  const rlimit little{rlim_t{2} << 30, memory.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_RSS, &little), 0);
   EXPECT_THAT(run_loops_that_change(1 << 20, growth), HasSubstr("supersteps of an outer loop"));
+  ::setrlimit(RLIMIT_RSS, &memory);
+}
+
+TEST(Keep, LoopsMayChangeWhatTheMemoryHolds) {
+  if (::sysconf(_SC_PHYS_PAGES) * ::getpagesize() < std::int64_t{6} << 30) GTEST_SKIP();
+  std::size_t growth = 0;
+  EXPECT_EQ(run_loops_that_change(1 << 20, growth), "");
 }
 
 void spin_up(const Job& job) {

@@ -1,5 +1,8 @@
 #include "worker/loops/kept_variables.hpp"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -11,6 +14,15 @@ namespace {
 
 constexpr std::size_t kChanges = 2;  // in a source, in place of a Moment
 constexpr std::size_t kMostPieces = 10'000;
+
+// A machine takes up to five times its workers' state. Schedulers tell of their limit in
+// RLIMIT_RSS.
+bool can_memory_hold(std::uint64_t state_bytes) {
+  rlimit limit{RLIM_INFINITY};
+  ::getrlimit(RLIMIT_RSS, &limit);
+  return 5 * state_bytes <=
+         std::min<std::uint64_t>(limit.rlim_cur, ::sysconf(_SC_PHYS_PAGES) * ::getpagesize());
+}
 
 [[noreturn]] void refuse_save() {
   throw UsageError(
@@ -158,7 +170,7 @@ void KeptVariables::record(Moment moment) {
     budget.add(changes.size());
   }
   last_record.swap(record_);
-  if (!budget.is_overdrawn()) return;
+  if (!budget.is_overdrawn() || can_memory_hold(budget.bytes())) return;
   throw UsageError(
       "so many loops have changed the variables named in keep(), with no superstep ending around "
       "them, that saves cannot hold their values after each. Call these loops from the supersteps "

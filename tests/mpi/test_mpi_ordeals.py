@@ -427,6 +427,38 @@ def test_a_mapping_does_not_keep_a_script_from_running(ordeal):
     assert ordeal.answer() == "0"
 
 
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy])
+@pytest.mark.parametrize("fault", ["stop", "replay"])
+def test_a_log_that_is_restored_without_the_notes_gets_no_gap(ordeal, copy, fault):
+    ordeal.case = "logs_between_gates"
+    ordeal.stop_at("start")
+    copy(ordeal.home / "log", ordeal.folder / "backup")
+    getattr(ordeal, fault)()
+    (ordeal.home / "log").unlink()
+    copy(ordeal.folder / "backup", ordeal.home / "log")
+    assert ordeal.answer() == "abc"
+
+
+def test_a_log_that_the_user_has_shortened_stays_so(ordeal):
+    ordeal.case = "logs_between_gates"
+    ordeal.stop()
+    (ordeal.home / "log").write_text("x")
+    assert ordeal.answer() == "xc"
+
+
+def test_an_older_version_of_a_large_file_is_named(ordeal):
+    ordeal.case = "reads_its_large_restart"
+    ordeal.stop()
+    restart = ordeal.home / "restart"
+    shutil.copy2(restart, ordeal.folder / "right")
+    restart.write_text("o" * (2 << 20))
+    os.utime(restart, (0, restart.stat().st_mtime - 3600))
+    result = ordeal.finish()
+    assert result.status == 1 and "goes on with restart" in result.stderr
+    shutil.copy2(ordeal.folder / "right", restart)
+    assert ordeal.answer() == "n"
+
+
 def group_of(pid):
     with contextlib.suppress(ProcessLookupError):
         return os.getpgid(pid)

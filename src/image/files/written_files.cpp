@@ -21,6 +21,7 @@ namespace {
 using enum Change::Kind;
 
 constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{64} << 20;
+constexpr std::int64_t kCoarsestTimeNs = 2'000'000'000;  // to which an archive rounds a file's
 
 // Only a file that has come after this is the user's answer.
 std::string mark_of_refusal(const Place& place) {
@@ -336,7 +337,9 @@ void WrittenFiles::mend_snapshot(const std::string& path, File& file) {
   if (!now.exists()) return;
   const Place place = books_.find(real_path(path));
   if (!place.all.contains(file.last.stamp.notebook)) return;
-  if (books_.has_had(place.path, file.last.stamp)) {
+  // With no survey, the job itself may have put an older file there, long before the save.
+  if (books_.has_had(place.path, file.last.stamp) &&
+      !(file.surveyed && is_older_version(path, file))) {
     file.was_written_here = now.size >= file.last.after.size;
   } else if (!bring(path)) {
     refuse_lost(path);
@@ -390,8 +393,38 @@ void WrittenFiles::bring_link(const Finding& link) {
     checked(-1, "cannot make the link " + link.path);
 }
 
+// As from a backup that has left out the notes. A copy that has lost its time stamp shows only if
+// the file has grown since.
+bool WrittenFiles::is_older_version(const std::string& path, const File& file) {
+  const FileStatus now = status_unseen(path);
+  const FileStatus then = file.surveyed.value_or(file.last.after);
+  if (file.last.stamp.run == books_.author().run || !now.exists() || !then.exists()) return false;
+  const bool is_dated_back =
+      now.changed_ns + (now.size == then.size ? kCoarsestTimeNs : 0) < then.changed_ns;
+  if (!is_dated_back &&
+      !(file.copy && now.size > 0 && now.size < then.size &&
+        file.copy->bytes().starts_with(read_at(open_despite_mode(path, O_RDONLY), 0, now.size))))
+    return false;
+  const std::string real = real_path(path);
+  const Index since = file.surveyed ? books_.job_save_at_start() : file.last.stamp.moment.of_job;
+  const auto explains = [&](const Note& note) {
+    using enum Note::Kind;
+    if (note.moment.of_job < since) return false;
+    if (note.kind == kName || note.kind == kMoved)
+      return is_within(real, note.path) || (note.kind == kMoved && is_within(real, note.text));
+    return note.kind == Note::Kind::kCommand ||
+           (!is_dated_back && note.kind == kBytes &&
+            (note.path == real || note.is_of_file(identity_of(path))));
+  };
+  return std::ranges::none_of(books_.find(real).all, [&](const auto& book) {
+    return std::ranges::any_of(book.second->own(), explains) ||
+           std::ranges::any_of(book.second->of_others(), explains);
+  });
+}
+
 // Others may do as they like with a closed file while the job runs, as they may under any MPI.
 bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& file) {
+  if (is_older_version(path, file)) return false;
   const FileStatus now = status_of(path);
   const Stamp& stamp = file.last.stamp;
   if (file.is_open ? now.exists() && now.size >= file.last.after.size

@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 
 #include <filesystem>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -118,6 +119,24 @@ void runs_a_command_beside_a_frame() {
   if (rank == 0) mkdir("out", 0700), put("out/frame", std::string(2 << 20, 'a'));
   gate("fault");
   if (rank == 0) std::system(get("../command").c_str());
+}
+
+void logs_between_gates() {
+  const auto log = [](const char* row) {
+    if (rank == 0) std::ofstream("log", std::ios::app) << row;
+  };
+  log("a");
+  gate("start");
+  log("b");
+  gate("fault");
+  log("c");
+  if (rank == 0) say(get("log"));
+}
+
+void reads_its_large_restart() {
+  if (rank == 0) put("restart", std::string(2 << 20, 'n'));
+  gate("fault");
+  if (rank == 0) say(get("restart").substr(0, 1));
 }
 
 void overwrites_as_fortran_does() {
@@ -492,6 +511,8 @@ int main(int count, char** words) {
                    CASE(finds_its_folder_made),
                    CASE(merges_its_parts),
                    CASE(merges_large_parts),
+                   CASE(logs_between_gates),
+                   CASE(reads_its_large_restart),
                    CASE(runs_a_command_beside_a_frame),
                    CASE(overwrites_as_fortran_does),
                    CASE(renames_its_folder),

@@ -1,0 +1,15 @@
+# An MPI job whose results folder was restored from a backup leaves a gap in its log
+
+**Found by** independent testing of the operator's tools, by a model.
+
+**How it showed.** A job was stopped twice, and `out/` was put back as it had been at the first stop. The resume ended with status 0, and the log lacked the rows between the two stops.
+
+**Cause.** Only the notes told whether a disk had gone back, and they lay outside that folder. Any closed file that existed was trusted.
+
+**Fix.** A file from an earlier run counts as an older version if its time is before the one that the save saw, or if it has only the beginning of the image's copy. It is then put back or named, as a removed one is, unless a later renaming, truncation or command of the job explains it. A file that the user has edited stays as it is.
+
+**Cost.** After a resume, one more look at each of the rank's files. A large closed file that a command replaced by an older one, long before the save, is named needlessly. `touch` lets the job go on.
+
+**Limits.** A backup without time stamps goes unseen if the file was overwritten since, or the image has no copy. Files that the program had removed come back and stay.
+
+**Test.** `test_a_log_that_is_restored_without_the_notes_gets_no_gap` and the two after it in `tests/mpi/test_mpi_ordeals.py`.

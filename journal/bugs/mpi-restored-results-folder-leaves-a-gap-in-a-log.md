@@ -12,4 +12,6 @@
 
 **Limits.** A backup without time stamps goes unseen if the file was overwritten since, or the image has no copy. Files that the program had removed come back and stay.
 
+**What failed.** Put back at the very start, the log still lost a row that had been written after the save: the notes called it done, so the replay left it out. The file now waits for the replay's end.
+
 **Test.** `test_a_log_that_is_restored_without_the_notes_gets_no_gap` and the two after it in `tests/mpi/test_mpi_ordeals.py`.

@@ -433,17 +433,21 @@ def test_a_log_that_is_restored_without_the_notes_gets_no_gap(ordeal, copy, faul
     ordeal.case = "logs_between_gates"
     ordeal.stop_at("start")
     copy(ordeal.home / "log", ordeal.folder / "backup")
+    ordeal.open("start")
+    ordeal.stop_at("middle")
+    ordeal.open("middle")
     getattr(ordeal, fault)()
     (ordeal.home / "log").unlink()
     copy(ordeal.folder / "backup", ordeal.home / "log")
-    assert ordeal.answer() == "abc"
+    assert ordeal.answer() == "abcd"
 
 
 def test_a_log_that_the_user_has_shortened_stays_so(ordeal):
     ordeal.case = "logs_between_gates"
+    ordeal.open("middle")
     ordeal.stop()
     (ordeal.home / "log").write_text("x")
-    assert ordeal.answer() == "xc"
+    assert ordeal.answer() == "xd"
 
 
 def test_an_older_version_of_a_large_file_is_named(ordeal):

@@ -47,6 +47,7 @@ class FileSystem {
 
   // By open file. `status` is that of the path, and the file is to be created if it does not exist.
   FileNode& open(const std::string& path, const FileStatus& status, bool reads, bool writes);
+  WrittenFiles& written() { return written_; }
   FileNodes& nodes() { return nodes_; }
   FileStatus status(FileNode& file);
   void require_quick_reads(const FileNode& file) const;

@@ -337,12 +337,18 @@ void WrittenFiles::mend_snapshot(const std::string& path, File& file) {
   if (!now.exists()) return;
   const Place place = books_.find(real_path(path));
   if (!place.all.contains(file.last.stamp.notebook)) return;
-  // With no survey, the job itself may have put an older file there, long before the save.
-  if (books_.has_had(place.path, file.last.stamp) &&
-      !(file.surveyed && is_older_version(path, file))) {
+  if (!books_.has_had(place.path, file.last.stamp)) {
+    if (!bring(path)) refuse_lost(path);
+  } else if (!is_older_version(path, file)) {
     file.was_written_here = now.size >= file.last.after.size;
-  } else if (!bring(path)) {
-    refuse_lost(path);
+  } else if (file.surveyed) {  // or else the job itself may have put it there, long before the save
+    older_versions_.push_back(path);
+  }
+}
+
+void WrittenFiles::replace_older_versions() {
+  for (const std::string& path : std::exchange(older_versions_, {})) {
+    if (!bring(path)) refuse_lost(path);
   }
 }
 

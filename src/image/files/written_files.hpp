@@ -40,6 +40,10 @@ class WrittenFiles {
   // In a new process. Another disk gets the rank's folders, and loses what the rank has removed.
   // One that has gone back to a snapshot gets its files.
   void restore();
+  // Files that have gone back without their notes. A replay leaves out what those call done, so
+  // they are put back only after it.
+  bool has_older_versions() const { return !older_versions_.empty(); }
+  void replace_older_versions();
   // Before a file is used: puts the image's copy in its place, if this disk lacks what the rank has
   // written. False if there is no copy either.
   bool bring(const std::string& path, bool follows_link = true);
@@ -110,6 +114,7 @@ class WrittenFiles {
   std::map<std::string, Finding> links_;
   std::map<std::string, Outcome> removed_;      // or renamed, and not made again
   std::map<std::uint64_t, std::string> names_;  // by which each real file was last written
+  std::vector<std::string> older_versions_;
   std::uint64_t closed_bytes_ = 0;
   bool has_moved_ = false;  // so some files were away when this process began
 };

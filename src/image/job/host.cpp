@@ -338,6 +338,8 @@ void Host::begin_superstep() {
   process_calls_.begin_superstep();
   if (const auto receipt = std::exchange(receipt_, std::nullopt))
     observe(worker_, rounds_.step(), encode(*receipt).header);
+  if (disk_.written().has_older_versions() && !core::last_observed(worker_))
+    disk_.written().replace_older_versions();
 }
 
 }  // namespace polder::image

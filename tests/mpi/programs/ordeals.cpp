@@ -128,8 +128,10 @@ void logs_between_gates() {
   log("a");
   gate("start");
   log("b");
-  gate("fault");
+  gate("middle");
   log("c");
+  gate("fault");
+  log("d");
   if (rank == 0) say(get("log"));
 }
 

@@ -172,3 +172,44 @@ def test_an_open_gate_or_an_opening_does_not_dam_its_river(lab, kind):
         lab.run(grid, **river, weir=weirs).gauge("town").values[-1] for weirs in ([], drawn)
     )
     check([small("rise", abs(crossed - plain), 0.03)])
+
+
+def flow_over_weir_in_river(lab, angle, width, shift, overshoot, crest=0, has_levees=True):
+    along, aside = GRID.axes(angle)[0] - shift, GRID.axes(angle)[1] - shift
+    is_river = abs(aside) < width / 2
+    bed = np.where(is_river | has_levees, -20.0, 4)
+    banks = [
+        [point(GRID, angle, way, shift + side * width / 2) for way in (-900, 900)]
+        for side in (-1, 1)
+    ]
+    ends = [point(GRID, angle, shift, shift + side * (width / 2 + overshoot)) for side in (1, -1)]
+    out = lab.run(
+        GRID,
+        terrain=bed,
+        manning=0.03,
+        initial_depth=is_river * np.where(along < 0, 20.5, 18),
+        duration=1000,
+        level=[
+            {"mask": 1.0 * (is_river & (along < -50)), "level": 0.5},
+            {"mask": 1.0 * (is_river & (along > 50)), "level": -2},
+        ],
+        levee=[{"points": bank, "crest": 4} for bank in banks] * has_levees,
+        weir=[{"points": ends, "crest": crest}],
+    )
+    return near("discharge", out.structure("weir 1").values[-1], 1.705 * width * 0.5**1.5, 0.04)
+
+
+@pytest.mark.parametrize("overshoot", [0, 25])
+@pytest.mark.parametrize("draw", range(10))
+def test_a_weir_between_two_levees_has_the_width_of_its_river(lab, draw, overshoot):
+    crest = Series([0, 9000], [0, 0]) if draw % 2 else 0
+    drawn = lab.angle(True, 0, 90), lab.pick(60, 150), lab.pick(-12, 12)
+    check([flow_over_weir_in_river(lab, *drawn, overshoot, crest)])
+
+
+@pytest.mark.xfail(strict=True, reason="a face between the river and its bank passes nothing")
+def test_a_weir_between_banks_of_the_terrain_has_the_width_of_its_river(lab):
+    check(
+        flow_over_weir_in_river(lab, angle, 67, 5, 0, has_levees=False)
+        for angle in (0.3, 0.45, 0.6)
+    )

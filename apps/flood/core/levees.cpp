@@ -89,14 +89,6 @@ FaceState over_crest(const scheme::Coefficients& step, const Levees::Piece& piec
   return {velocity, scheme::with_grain(flow, here.depth + next.depth)};
 }
 
-Crest part_of(Crest crest, double from, double to) {
-  crest.height += crest.rise * static_cast<float>((from + to - 1) / 2);
-  crest.rise *= static_cast<float>(to - from);
-  crest.length *= static_cast<float>(to - from);
-  crest.drawn = {point_on(crest.drawn, from), point_on(crest.drawn, to)};
-  return crest;
-}
-
 // The crest is cut wherever a breach ends, and a slope into level steps.
 void add_parts(const Problem& problem, const Crest& crest, std::optional<std::size_t> levee,
                Levees::Piece& piece) {

@@ -26,6 +26,21 @@ inline double dot(const Segment& one, const Segment& other) {
 
 inline double length_of(const Segment& line) { return std::sqrt(dot(line, line)); }
 
+// Between two shares of its length.
+inline Crest part_of(Crest crest, double from, double to) {
+  crest.height += crest.rise * static_cast<float>((from + to - 1) / 2);
+  crest.rise *= static_cast<float>(to - from);
+  crest.length *= static_cast<float>(to - from);
+  crest.drawn = {point_on(crest.drawn, from), point_on(crest.drawn, to)};
+  return crest;
+}
+
+// Its sign tells the two sides apart.
+inline double side_of(const GridPoint& point, const Segment& line) {
+  return (line[1].row - line[0].row) * (point.column - line[0].column) -
+         (line[1].column - line[0].column) * (point.row - line[0].row);
+}
+
 // Whether they are within 45 degrees of each other, either way.
 inline bool lie_along(const Segment& one, const Segment& other) {
   return 2 * dot(one, other) * dot(one, other) > dot(one, one) * dot(other, other);

@@ -3,14 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/stairs.hpp"
+
 namespace flood {
 namespace {
-
-// Its sign tells the two sides apart.
-double side_of(const GridPoint& point, const Segment& line) {
-  return (line[1].row - line[0].row) * (point.column - line[0].column) -
-         (line[1].column - line[0].column) * (point.row - line[0].row);
-}
 
 // A way that ends on the levee counts, and one that starts on it does not.
 bool crosses(const Segment& way, const Levee& levee) {

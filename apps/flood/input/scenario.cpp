@@ -8,6 +8,7 @@
 
 #include "input/feed_reader.hpp"
 #include "input/grid_stack.hpp"
+#include "input/junctions.hpp"
 #include "input/levee_sides.hpp"
 #include "input/live_file.hpp"
 #include "input/live_rain.hpp"
@@ -198,6 +199,7 @@ class Reader {
         of_structures_.push_back(stands_above_ground(levee, terrain(), section.place("crest")));
       });
     }
+    fit_junctions(problem_.levees);
     problem_.openings = openings_between_levees(problem_);
     each("culvert",
          {"from", "to", "diameter", "width", "height", "length", "invert", "flap", "loss",

@@ -8,6 +8,7 @@
 
 **Fix:** Where the terrain has at least half the levee's height above the bottom, the breach is one of the terrain. The crests on its cells sink
 whole, and its flanks are as high as the levee.
+A small box that holds none of an oblique dike's cells opened nothing. It now moves by a cell, except in a job that 0.4.0 began.
 
 **Cost:** Each worker reads the terrain around the box. At an angle, the flow is as exact as for the terrain alone.
 

@@ -213,3 +213,30 @@ def test_a_weir_between_banks_of_the_terrain_has_the_width_of_its_river(lab):
         flow_over_weir_in_river(lab, angle, 67, 5, 0, has_levees=False)
         for angle in (0.3, 0.45, 0.6)
     )
+
+
+@pytest.mark.parametrize("x, y", [(312.5, 287.5), (302, 298), (296, 296), (304, 304), (290, 305)])
+def test_a_small_breach_opens_a_levee_on_a_diagonal_dike_wherever_it_lies(lab, x, y):
+    keys, along = pools(GRID, np.pi / 4, 0) | {"manning": 0.002}, GRID.axes(np.pi / 4)[0]
+    keys["terrain"][abs(along) < 1], keys["initial_depth"][abs(along) < 1] = 3, 0
+    out = lab.run(
+        GRID,
+        **keys,
+        levee=[{"points": [[-101, 700], [699, -100]], "crest": 4}],
+        breach=[{"box": [x - 5, y - 5, x + 5, y + 5], "level": 0.5, "duration": 60, "bottom": 0}],
+    )
+    check([near("discharge", out.structure("breach 1").values[-1], 1.705 * 10 * 2**0.5, 0.1)])
+
+
+@pytest.mark.xfail(strict=True, reason="only cells whose centres the box holds can sink")
+def test_a_tight_box_on_an_oblique_dike_passes_the_flow_of_its_length(lab):
+    angle = np.radians(20)
+    figures = []
+    for first in (-35, -25, -15, -5):
+        keys, is_dike = pools(GRID, angle, 0) | {"manning": 0.002}, abs(GRID.axes(angle)[0]) < 11.8
+        keys["terrain"][is_dike], keys["initial_depth"][is_dike] = 3, 0
+        a, b, c, d = (point(GRID, angle, 0, way) for way in (900, first + 45, first, -900))
+        gap = {"box": box_round(b, c), "start": 0, "duration": 60, "bottom": 0}
+        out = lab.run(GRID, **keys, levee=[{"points": [a, d], "crest": 4}], breach=[gap])
+        figures.append(near("discharge", out.structure("breach 1").values[-1], 1.705 * 45, 0.15))
+    check(figures)

@@ -124,6 +124,7 @@ struct Breach {
   // Where it ends within a cell of a dike of the terrain: faces that are as long as the gap is
   // drawn there, with the height of the intact ground.
   std::vector<Crest> flanks;
+  Window cells_of_0_4 = cells;  // around which a job of that release has its nodes
 
   bool takes(const CellFace& face) const { return !(face.both_cells() & cells).empty(); }
 };

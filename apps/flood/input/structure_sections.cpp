@@ -168,23 +168,52 @@ Segment box_on_crests(Breach breach, const Segment& box, const Problem& problem)
       {{box[0].row + down, box[0].column + across}, {box[1].row + down, box[1].column + across}}};
 }
 
+float highest_ground(const Field& bed, const Window& cells) {
+  std::vector<float> heights(cells.size());
+  if (!cells.empty()) bed(cells, heights);
+  std::erase(heights, kWall);
+  return heights.empty() ? -kWall : std::ranges::max(heights);
+}
+
+// A small box on an oblique dike may hold the centre of none of its cells. It then moves by a cell.
+std::optional<Breach> on_dike(const Breach& breach, float least_top, const Problem& problem) {
+  if (opens_dike(breach, least_top, problem)) return breach;
+  if (breach.cells.size() > 4 || highest_ground(problem.bed, breach.cells) >= least_top)
+    return std::nullopt;
+  for (const Edge way : {Edge::kNorth, Edge::kEast, Edge::kSouth, Edge::kWest}) {
+    Breach moved = breach;
+    moved.cells = breach.cells.shifted(rows_toward(way), columns_toward(way));
+    for (GridPoint& corner : *moved.box) {
+      corner.row += static_cast<double>(rows_toward(way));
+      corner.column += static_cast<double>(columns_toward(way));
+    }
+    if ((moved.cells & problem.grid()) == moved.cells && opens_dike(moved, least_top, problem))
+      return moved;
+  }
+  return std::nullopt;
+}
+
 // A levee gives a gap its length, unless it runs on a dike of the terrain that is at least half its
 // height. That opens in whole cells, so the crests on them must too, and flanks give the length.
 void fit_gap(Breach& breach, const Problem& problem) {
   float crest = -kWall;
+  bool is_cut = false;
   for (const Levee& levee : problem.levees) {
     for (const Crest& one : levee.crests) {
-      if (breach.takes(one.face)) crest = std::max(crest, one.height);
+      const auto [from, to] = gap_in(one, breach);
+      is_cut |= breach.takes(one.face);
+      if (from < to || breach.takes(one.face)) crest = std::max(crest, one.height);
     }
   }
-  if (crest == -kWall) {
-    breach.flanks = flanks_in_terrain(breach, problem);
-  } else if (opens_dike(breach, (crest + breach.bottom) / 2, problem)) {
+  if (auto placed =
+          crest > -kWall ? on_dike(breach, (crest + breach.bottom) / 2, problem) : std::nullopt) {
+    breach = std::move(*placed);
     breach.flanks = flanks_in_terrain(breach, problem);
     for (Crest& flank : breach.flanks) flank.height = std::max(flank.height, crest);
     breach.box.reset();
     return;
   }
+  if (!is_cut) breach.flanks = flanks_in_terrain(breach, problem);
   breach.box = box_on_crests(breach, *breach.box, problem);
 }
 
@@ -204,13 +233,6 @@ Requirement somewhere(std::function<bool(const Window& cells)> holds, std::strin
   return {{search}, [place = std::move(place), complaint = std::move(complaint)](auto found) {
             if (!found[0].exists()) refuse(place, "{}", complaint);
           }};
-}
-
-float highest_ground(const Field& bed, const Window& cells) {
-  std::vector<float> heights(cells.size());
-  if (!cells.empty()) bed(cells, heights);
-  std::erase(heights, kWall);
-  return heights.empty() ? -kWall : std::ranges::max(heights);
 }
 
 }  // namespace

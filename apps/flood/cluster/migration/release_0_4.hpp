@@ -12,6 +12,10 @@ inline void declare_as_0_4(Problem& problem) {
   problem.records.peak_height = false;
   problem.inflows_to_open_edges = nullptr;
   for (Pipe& pipe : problem.pipes) pipe.strands = pipe.strands_of_0_4;
+  for (Breach& breach : problem.breaches) {
+    if (breach.cells != breach.cells_of_0_4) breach.flanks.clear();
+    breach.cells = breach.cells_of_0_4;
+  }
 }
 
 }  // namespace flood::migration

@@ -8,6 +8,7 @@ import pytest
 from flood_physics.lab import Grid, Lab, Series, check, conserved, near, small
 from flood_physics.test_drawn_structures import pools
 from flood_physics.test_structures import point
+from local_cluster import program, run
 
 GRID = Grid(24, 24, 25)
 OPEN = Series([0, 9000], [-1, -1])
@@ -240,3 +241,21 @@ def test_a_tight_box_on_an_oblique_dike_passes_the_flow_of_its_length(lab):
         out = lab.run(GRID, **keys, levee=[{"points": [a, d], "crest": 4}], breach=[gap])
         figures.append(near("discharge", out.structure("breach 1").values[-1], 1.705 * 45, 0.15))
     check(figures)
+
+
+def test_no_cut_changes_the_water_or_the_readings(lab, start_job):
+    keys, (a, b, c, d) = draw_gap(lab, 30, 40, floor=0)
+    ends = {"from": point(GRID, np.pi / 6, -45, 90), "to": point(GRID, np.pi / 6, 20, 90)}
+    gaps = [point(GRID, np.pi / 6, 0, way) for way in (-130, -70)]
+    scenario = lab.write(
+        GRID,
+        **keys,
+        levee=[{"points": [a, b], "crest": [-9, 1.1]}, {"points": [c, d], "crest": [0.8, 5]}],
+        culvert=[ends | {"width": 20, "height": 0.5}] * 3,
+        breach=[{"box": box_round(*gaps), "level": 0.5, "duration": 300, "bottom": 0.2}],
+    )
+    whole, cut = scenario.parent / "whole", scenario.parent / "cut"
+    digest = run(program("polder-flood"), scenario, "--out", whole).digest
+    job = start_job("--shape 6 --local 3", program("polder-flood"), scenario, "--out", cut)
+    assert digest and job.finish().digest == digest
+    assert (whole / "structures.csv").read_text() == (cut / "structures.csv").read_text()

@@ -3,12 +3,15 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <future>
 #include <latch>
 #include <list>
+#include <thread>
 
 #include "agent/disk/archive_claim.hpp"
 #include "agent/disk/stored_form.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 namespace {
@@ -60,6 +63,24 @@ TEST_F(ArchiveTest, AResumeClearsAwayATornSave) {
   keep(0, 8);
   EXPECT_EQ(resume_from(4), "");
   EXPECT_EQ(file_count(), 2);
+}
+
+TEST_F(ArchiveTest, OnlyADraftOfAnOutdatedSaveMayVanish) {
+  const auto keep_until_a_draft_vanishes = [&](std::uint64_t superstep) {
+    std::atomic<bool> has_vanished = false;
+    const std::jthread root([&](const std::stop_token& done) {
+      while (!done.stop_requested() && !has_vanished) {
+        for (const fs::path& path : list_directory(SaveFolder(directory_).path())) {
+          std::error_code gone;
+          if (path.extension().native().starts_with(".draft-") && fs::remove(path, gone))
+            has_vanished = true;
+        }
+      }
+    });
+    while (!has_vanished) keep(0, superstep);
+  };
+  EXPECT_NO_THROW(keep_until_a_draft_vanishes(2));
+  EXPECT_THROW(keep_until_a_draft_vanishes(8), std::system_error);
 }
 
 TEST_F(ArchiveTest, AResumeNamesItsOriginOnlyOnceThatIsHere) {

@@ -114,8 +114,17 @@ bool Archive::is_wanted(const SaveFile& file) const {
 void Archive::keep(const SaveFile& file, const Frame& image) const {
   if (!is_wanted(file)) return;
   const fs::path draft = draft_of(saves_.path_of(file));
-  write_save_file(draft, file, image);
-  rename_durably(draft, saves_.path_of(file));
+  try {
+    write_save_file(draft, file, image);
+    rename_durably(draft, saves_.path_of(file));
+  } catch (const std::system_error& error) {
+    // The root deletes the drafts of an older save too, once its record names a newer one.
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    const std::optional<DiskRecord> found = read_record(directory_).record;
+    const bool is_outdated = found && found->job == file.job &&
+                             (found->finished || found->job_save > job_superstep(file.save));
+    if (!is_outdated) throw;
+  }
 }
 
 std::string Archive::follow(const DiskRecord& record, const SaveFolder& disk,

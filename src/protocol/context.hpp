@@ -131,15 +131,15 @@ struct Context {
   }
   bool votes() const { return votes(self.id); }
 
-  // Whether this run has printed a later round of the job, as it has before a rollback.
-  bool has_printed_beyond(Round round) const {
-    return decisions.printed > std::max(round, plan->printed);
+  // Whether this run has been through a later round of the job, as it has before a rollback.
+  bool has_been_beyond(Round round) const {
+    return (decisions.printed > plan->printed ? decisions.printed : decisions.redone) > round;
   }
 
   // A stop would throw away whatever is computed or printed beyond its line.
   bool is_at_the_stop(const Position& position) const {
     const Progress& progress = position[kJobLevel];
-    return decisions.stopping && !has_printed_beyond(progress.passed) &&
+    return decisions.stopping && !has_been_beyond(progress.passed) &&
            progress.superstep >= std::max(decisions.next_line.superstep, decisions.storing);
   }
 

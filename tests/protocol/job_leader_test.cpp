@@ -21,7 +21,8 @@ class Root : public testing::Test {
   }
 
   void spend(Duration time, std::uint64_t superstep) {
-    const Position position = save_at(kJobLevel, superstep).position;
+    Position position = save_at(kJobLevel, superstep).position;
+    if (has_rounds_) position[kJobLevel].sent = position[kJobLevel].passed = Round{superstep};
     for (const Time end = context_.now + time; context_.now < end; context_.now += kHeartbeat) {
       Summary summary = summaries_->own();
       summary.standing.recovering = is_recovering_;
@@ -36,6 +37,7 @@ class Root : public testing::Test {
   std::optional<PodSummaries> summaries_;
   std::optional<JobLeader> leader_;
   bool is_recovering_ = false;
+  bool has_rounds_ = false;  // one in each superstep
 };
 
 TEST_F(Root, TakesAJobSaveInTimeWhenSuperstepsHaveBecomeLong) {
@@ -60,6 +62,27 @@ TEST_F(Root, SettlesAStopForNoLineBeforeTheOneThatWorkersMayHaveReached) {
     spend(kHeartbeat, index(line));
   }
   EXPECT_TRUE(context_.verdict);
+}
+
+TEST_F(Root, StopsOnlyOnceARollbackIsMadeGoodAlsoBehindWhatAnEarlierRunHasPrinted) {
+  has_rounds_ = true;
+  decisions_.printed = context_.plan->printed = Round{250};
+  spend(kHeartbeat, 130);
+  decisions_.stopping = true;
+  const auto stops_at = [&](std::uint64_t superstep) {
+    spend(kHeartbeat, superstep);
+    const Superstep line{superstep + 1};
+    decisions_.merge({.next_line = {decisions_.next_line.serial + 1, line},
+                      .committed = line,
+                      .job_save = line,
+                      .secured = line,
+                      .saved = line,
+                      .recorded = line});
+    spend(kHeartbeat, superstep + 1);
+    return context_.verdict.has_value();
+  };
+  EXPECT_FALSE(stops_at(15));
+  EXPECT_TRUE(stops_at(130));
 }
 
 TEST_F(Root, KeepsADrainedMachineWhileAMemberGoesByAnOldViewOfANeighbour) {

@@ -70,6 +70,7 @@ void JobLeader::think(const Progress& own) {
   }
 
   if (context_.settings.protect) {
+    mark_what_is_redone();
     commit_lines();
     announce_line();
     renew_voters();
@@ -83,6 +84,15 @@ void JobLeader::think(const Progress& own) {
       decisions_.printed >= leading.spread.fastest[kJobLevel].sent) {
     context_.conclude_finished();
   }
+}
+
+// Rounds that an earlier run has printed move no mark of the output.
+void JobLeader::mark_what_is_redone() {
+  Round passed = context_.plan->printed;
+  if (decisions_.redone >= passed) return;
+  for (const Summary& pod : pod_summaries_.summaries())
+    passed = std::min(passed, pod.spread.slowest[kJobLevel].passed);
+  decisions_.redone = std::max(decisions_.redone, passed);
 }
 
 // A pod whose base is already past a line needs nothing from before it, so it agrees to that line.
@@ -297,7 +307,7 @@ void JobLeader::bring_forward(Superstep line, const Progress& own) {
     decisions_.storing = line;
     ++decisions_.recalls;
   }
-  if (stop_after_ && !context_.has_printed_beyond(own.sent))
+  if (stop_after_ && !context_.has_been_beyond(own.sent))
     stop_after_ = std::min(*stop_after_, std::max(line, own.superstep + 1));
 }
 
@@ -309,7 +319,7 @@ bool JobLeader::has_saved_for_the_stop() const {
 // A pod that has rolled back first makes good the supersteps that had finished.
 void JobLeader::stop_if_asked(const Progress& own) {
   if (!decisions_.stopping) return;
-  if (!stop_after_ && !context_.has_printed_beyond(own.sent))
+  if (!stop_after_ && !context_.has_been_beyond(own.sent))
     stop_after_ = std::max(own.superstep, decisions_.saved) + 1;
   // The workers wait at the named line, and not at one for the disks that comes before it.
   if (stop_after_) stop_after_ = std::max(*stop_after_, decisions_.next_line.superstep);

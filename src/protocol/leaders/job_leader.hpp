@@ -18,6 +18,7 @@ class JobLeader {
  private:
   bool all_pods(const auto& predicate) const;
   bool was_missed(Superstep line) const;
+  void mark_what_is_redone();
   void commit_lines();
   void announce_line();
   void renew_voters();

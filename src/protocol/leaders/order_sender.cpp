@@ -27,6 +27,7 @@ bool OrderSender::is_news(const Orders::Standing& standing,
   }
   // This moves with every round, and can wait.
   sent_decisions_.printed = context_.decisions.printed;
+  sent_decisions_.redone = context_.decisions.redone;
   sent_decisions_.shown_causes = context_.decisions.shown_causes;
   sent_decisions_.last_line = context_.decisions.last_line;
   sent_decisions_.printed_bytes = context_.decisions.printed_bytes;

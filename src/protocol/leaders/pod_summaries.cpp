@@ -180,6 +180,7 @@ void PodSummaries::check_neighbour(Pod pod) {
 void PodSummaries::circulate() {
   JobDecisions decisions = context_.decisions;
   decisions.printed = circulated_.printed;  // it moves with every round, and can wait
+  decisions.redone = circulated_.redone;
   decisions.shown_causes = circulated_.shown_causes;
   decisions.last_line = circulated_.last_line;
   decisions.printed_bytes = circulated_.printed_bytes;

@@ -17,6 +17,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   secured = std::max(secured, other.secured);
   printed = std::max(printed, other.printed);
   printed_bytes = std::max(printed_bytes, other.printed_bytes);
+  redone = std::max(redone, other.redone);
   stopping = stopping || other.stopping;
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);

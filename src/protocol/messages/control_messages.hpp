@@ -28,6 +28,8 @@ struct JobDecisions {
   Round last_line{};                // the last of them that had lines
   bool has_kept_lines = false;      // some were only kept, as in input::Printed
   std::uint64_t first_kept_byte = 0;
+  // All pods have passed it in this run. It goes only as far as what earlier runs have printed.
+  Round redone{};
   bool stopping = false;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
@@ -76,7 +78,7 @@ struct JobDecisions {
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
                 printed_bytes, has_kept_lines, first_kept_byte, followed, heirs, shown_causes,
-                recalls, has_stencil)
+                recalls, has_stencil, redone)
 };
 
 // The slowest and the fastest of some workers.

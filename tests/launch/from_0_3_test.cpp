@@ -20,9 +20,8 @@ namespace fs = std::filesystem;
 class FromRelease03Test : public testing::Test {
  protected:
   FromRelease03Test() {
-    const fs::path owner = results::deferred_inboxes(order_.scratch).parent_path() / "owner";
-    post_bytes(owner / "stay", fixture("stay"));
-    post_bytes(owner / results::key_of_folder(order_.collect) / "own", fixture("own"));
+    post_bytes(owner_ / "stay", fixture("stay"));
+    post_bytes(owner_ / results::key_of_folder(order_.collect) / "own", fixture("own"));
     post_bytes(top_ / "job/.polder-uncollected/ledger/machine", fixture("debt"));
     post_bytes(top_ / "results/frame", "written after the last round");
   }
@@ -44,6 +43,7 @@ class FromRelease03Test : public testing::Test {
 
   const fs::path top_ = testing::TempDir() + "polder-dues-" + std::to_string(::getpid());
   const Order order_{.scratch = top_ / "scratch", .collect = top_ / "results"};
+  const fs::path owner_ = deferred_inboxes(order_.scratch).parent_path() / "owner";
   const JobId job_ = decode<JobId>(fixture("stay").substr(0, sizeof(JobId)));
 };
 
@@ -55,6 +55,20 @@ TEST_F(FromRelease03Test, AHostsDuesAreImportedOnceAndPayItsDebt) {
   EXPECT_TRUE(precedes(dues.notices.at(fs::canonical(top_ / "results/frame")).place, {.run = 1}));
   EXPECT_THAT(in_debt({dues.stays.begin()->second}), IsEmpty());
   EXPECT_THAT(import(job_).notices, IsEmpty());
+}
+
+TEST_F(FromRelease03Test, AFileWithAReceiptIsImportedAtThePlaceOfItsCopy) {
+  constexpr FileTime kWritten{std::chrono::nanoseconds(0x18f8d1976d00ceda)};  // as in the ledger
+  const fs::path file = top_ / "results/1/1";
+  post_bytes(file, "1\n");
+  std::string ledger = fixture("own");
+  const std::string stamp = encode(stamp_of(file).value()).header;
+  ledger.replace(ledger.find("1/1") + 3, stamp.size(), stamp);
+  post_bytes(owner_ / key_of_folder(order_.collect) / "own", ledger);
+  const Batch dues = import(job_);
+  ASSERT_TRUE(dues.notices.contains(fs::canonical(file)));
+  EXPECT_THAT(dues.notices.at(fs::canonical(file)).place.steps,
+              ElementsAre(kWritten.time_since_epoch().count()));
 }
 
 TEST_F(FromRelease03Test, OnlyAResumeFromBeforeItsLastDeliveryForgivesADebt) {

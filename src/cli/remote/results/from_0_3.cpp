@@ -90,14 +90,15 @@ MachineId machine_for(const std::string& ledger) {
   return MachineId{std::strtoull(ledger.c_str(), nullptr, 16)};
 }
 
+// Files with a receipt too, since the launcher may have lost their copies. A copy that it still has
+// was stamped with `written`, and so has the same place.
 Batch dues_of(const Order& order, const Visit& visit, const Ledger& ledger) {
   Batch batch;
   const bool has_listed_all = ledger.run == visit.run && ledger.at_work.empty();
   for (const ListedFile& file : list_results(site_of(order)).files) {
     const auto known = ledger.files.find(file.name);
     if (known != ledger.files.end() && file.stamp.may_have_same_bytes(known->second.stamp)) {
-      const auto& [stamp, rights, written, copy, flags] = known->second;
-      if (!copy || flags[0]) batch.add(file.real, {place_at(written), stamp});
+      batch.add(file.real, {place_at(known->second.written), known->second.stamp});
     } else if (!has_listed_all && visit.since <= file.stamp.changed &&
                file.stamp.changed <= visit.until) {
       batch.add(file.real, {place_at(file.stamp.changed), file.stamp});

@@ -8,7 +8,7 @@
 
 namespace polder::remote::from_0_3 {
 
-// On a host, once: the job's files that have no receipt. Throws std::system_error.
+// On a host, once: the job's files. Throws std::system_error.
 void import_dues(const Order& order, JobId job, const std::filesystem::path& inbox);
 
 // On the launching machine, once: the files that are here, so that no older due replaces them.

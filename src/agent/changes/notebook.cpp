@@ -88,6 +88,9 @@ std::size_t Notebook::take_records(std::string_view bytes) {
         return (base / name / "").lexically_normal().parent_path();
       });
       enter(entry);
+      if (base != base_ && !entry.note.renamed_with.empty() &&
+          (base / stored.name).lexically_normal() != (base_ / stored.name).lexically_normal())
+        renamed_under_other_base_.insert(entry.name);
     }
   }
   return bytes.size() - rest.size();

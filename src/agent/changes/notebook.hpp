@@ -42,6 +42,11 @@ class Notebook {
   const Notes& notes_on(const std::string& name) const;
   bool any_within(const std::string& folder, const std::function<bool(const Notes&)>& test) const;
   bool has_ended(const Author& author, Stretch stretch) const;
+  // Whether a renamed file has this name only if it has stayed behind as the base moved. If the job
+  // was copied, that is the original's file.
+  bool may_be_of_original(const std::string& name) const {
+    return renamed_under_other_base_.contains(name);
+  }
 
   Versions versions_of(const std::string& name, std::uint64_t run, Pod pod, ViewNumber view) const;
   std::filesystem::path folder_of_overwrites(const std::string& name, std::uint64_t run) const;
@@ -66,6 +71,7 @@ class Notebook {
   std::filesystem::path base_;
   Unsynced unsynced_;
   std::map<std::string, Notes> notes_;
+  std::set<std::string> renamed_under_other_base_;
 
   std::filesystem::path own_file_;
   std::set<std::pair<std::string, Author>> own_notes_;

@@ -144,7 +144,8 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   const bool may_change =
       request.writes() ||
       ((request.act == Act::kStatLink || request.act == Act::kList) && has_started_again());
-  const bool is_plain = !may_change && request.act < Act::kEndStretch && shadows_.is_unused();
+  const bool is_plain = !may_change && request.act < Act::kEndStretch && shadows_.is_unused() &&
+                        doubtful_renames_.empty();
   if (is_plain && (execution_.view == ViewNumber{} || !looks(request.act))) return {};
   read_page();
   if (is_plain && execution_.is_on_way_back) return {};
@@ -168,6 +169,7 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   }
   const std::string name = name_of(path, request.flags);
   if (may_change && has_started_again()) take_up(context_.notebook_for(name));
+  undo_renames_named_by(request, name, source);
   std::string other = act_on(name, source.empty() ? "" : name_of(source, O_NOFOLLOW), question);
   if (other == input_socket::kDone ||
       (path == request.path.data() && source == request.renamed.data()))
@@ -265,15 +267,46 @@ bool WorkerChanges::has_started_again() const {
   return execution_.view != ViewNumber{} || !std::ranges::all_of(context_.run.origins, is_start);
 }
 
-// Several workers may undo a rename at once.
 void WorkerChanges::take_up(Notebook& notebook) {
   if (!taken_up_.insert(&notebook).second) return;
   if (!notebook.is_read_since(started_)) notebook.refresh();
-  const Judge judge(context_.run, execution_, notebook);
-  if (judge.renames_to_undo().empty()) return;
+  std::set<std::string> sources;
+  for (const auto& [from, to] : Judge(context_.run, execution_, notebook).renames_to_undo()) {
+    if (notebook.may_be_of_original(from)) {
+      doubtful_renames_.emplace(from, to);
+    } else {
+      sources.insert(from);
+    }
+  }
+  undo_renames(notebook, sources);
+}
+
+// Several workers may undo a rename at once.
+void WorkerChanges::undo_renames(Notebook& notebook, const std::set<std::string>& sources) {
+  if (sources.empty()) return;
   notebook.refresh();  // in case one has been made again
   std::error_code another_was_first;
-  for (const auto& [from, to] : judge.renames_to_undo()) fs::rename(to, from, another_was_first);
+  for (const auto& [from, to] : Judge(context_.run, execution_, notebook).renames_to_undo()) {
+    if (sources.contains(from)) fs::rename(to, from, another_was_first);
+  }
+}
+
+// A copy of the job may read the original's results, so a look at the new name does not count.
+void WorkerChanges::undo_renames_named_by(const input_socket::Request& request,
+                                          const std::string& name, const std::string& source) {
+  if (doubtful_renames_.empty()) return;
+  const std::string moved = source.empty() ? "" : name_of(source, O_NOFOLLOW);
+  const auto is_in = [](const std::string& path, const std::string& top) {
+    return (path + '/').starts_with(top + '/');
+  };
+  std::set<std::string> sources;
+  for (const auto& [from, to] : doubtful_renames_) {
+    if (is_in(name, from) || is_in(moved, from) || (request.writes() && is_in(name, to)) ||
+        (request.act == Act::kList && fs::path(from).parent_path() == name))
+      sources.insert(from);
+  }
+  for (const std::string& from : sources) doubtful_renames_.erase(from);
+  undo_renames(context_.notebook_for(name), sources);
 }
 
 Judge WorkerChanges::informed_judge_of(const std::string& name) {

@@ -100,6 +100,9 @@ class WorkerChanges {
   bool has_started_again() const;
   Judge informed_judge_of(const std::string& name);
   void take_up(Notebook& notebook);
+  void undo_renames(Notebook& notebook, const std::set<std::string>& sources);
+  void undo_renames_named_by(const input_socket::Request& request, const std::string& name,
+                             const std::string& source);
   void note_if_remade(const std::string& name);
   bool would_lack_missed_file(const Change& change);
   bool is_overtaken(const Change& change);
@@ -140,6 +143,7 @@ class WorkerChanges {
   std::map<std::string, bool> lost_streams_;  // and whether an edit would begin its file anew
   std::map<std::string, Overwrites> overwrites_;
   std::set<Notebook*> taken_up_;
+  std::multimap<std::string, std::string> doubtful_renames_;  // undone once the program names them
   Unsynced unsynced_;
   std::map<std::string, OpenRepeat> open_repeats_;
 };

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 using enum Note::Kind;
 
 constexpr std::chrono::milliseconds kPollPeriod{2};
+constexpr std::size_t kLongestText = std::size_t{2} * PATH_MAX;
 
 std::string text_of(std::uint64_t identity) {
   return std::string(chars_in(core::bytes_of(identity)));
@@ -290,21 +291,29 @@ void Notebook::take_turn(std::uint64_t turn) const {
           "cannot write " + file("turns"));
 }
 
-void Notebook::refer_to(const std::string& folder) const {
-  const std::string path = file(fmt::format("{:016x}.reference", short_digest(folder)));
-  if (folder == folder_ || status_of(path).size == folder.size()) return;
-  checked(write_at(create_unseen(path, O_DSYNC), 0, folder), "cannot write " + path);
+void Notebook::enlist(std::string_view ending, const std::string& text) const {
+  const std::string path = file(fmt::format("{:016x}{}", short_digest(text), ending));
+  if (status_of(path).size == text.size()) return;
+  checked(write_at(create_unseen(path, O_DSYNC), 0, text), "cannot write " + path);
   sync_path(file(""));
 }
 
-std::vector<std::string> Notebook::references() const {
-  std::vector<std::string> folders;
-  for (const fs::path& path : list_directory(file(""))) {
-    if (path.extension() == ".reference")
-      folders.push_back(read_at(open_unseen(path), 0, PATH_MAX));
+std::vector<std::string> Notebook::listed_in(const std::string& folder, const Author& author,
+                                             std::string_view ending) {
+  std::vector<std::string> texts;
+  for (const fs::path& path : list_directory(author.notebook_in(folder))) {
+    if (path.extension() == ending) texts.push_back(read_at(open_unseen(path), 0, kLongestText));
   }
-  std::erase(folders, "");
-  return folders;
+  std::erase(texts, "");
+  return texts;
+}
+
+void Notebook::refer_to(const std::string& folder) const {
+  if (folder != folder_) enlist(".reference", folder);
+}
+
+std::vector<std::string> Notebook::references() const {
+  return listed_in(folder_, author_, ".reference");
 }
 
 bool Notebook::is_settled() const { return status_of(file(settled_mark(author_))).exists(); }

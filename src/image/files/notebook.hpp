@@ -73,6 +73,11 @@ class Notebook {
   std::uint64_t last_turn() const;
   void take_turn(std::uint64_t turn) const;
 
+  // A set of short texts, each in a file with that ending, to which all ranks may add.
+  void enlist(std::string_view ending, const std::string& text) const;
+  static std::vector<std::string> listed_in(const std::string& folder, const Author& author,
+                                            std::string_view ending);
+
   // Each notebook names others, so that a resume finds those that its save knows nothing of.
   void refer_to(const std::string& folder) const;
   std::vector<std::string> references() const;

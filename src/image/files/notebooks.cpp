@@ -88,6 +88,9 @@ void Notebooks::begin() {
   } else if (const char* const home = std::getenv("HOME"); home != nullptr && can_write(home)) {
     home_ = real_path(home);
   }
+  for (const std::string& folder : std::exchange(folders_, {}))
+    folders_.insert(present_folder(folder));
+  folders_.erase("");
   settle(home_);
   for (const std::string& folder : folders_) settle(folder);
   for (const Trace& trace : earlier_traces_) settle(trace.folder);
@@ -108,8 +111,9 @@ void Notebooks::require_traced_notebooks(std::uint64_t saved_timeline) {
     if (books.contains(trace.notebook) || is_gone(trace.notebook, books)) continue;
     throw UsageError(fmt::format(
         "this resume does again all that came after its save, but cannot take back what the "
-        "program did in {} since then: the job's notes there are gone, or on another host. It last "
-        "{}. Bring the notes back. Or undo by hand what must not happen twice, and create a file "
+        "program did in {} since then: the job's notes there are gone, or on another host, or were "
+        "not copied with the job. It last {}. Bring the notes back. Or undo by hand what must not "
+        "happen twice, and create a file "
         "named {} in that folder or where the program starts. Then resume with "
         "--accept-changed-inputs",
         trace.folder, trace.deed, consent));
@@ -120,8 +124,8 @@ void Notebooks::leave_traces(std::span<const Change> changes, core::StepId step)
   if (!are_kept()) return;
   const auto earlier = core::next_observed(worker_);
   Traces traces = earlier ? traces_in(chars_in(*earlier)) : Traces();
-  const auto add = [&](const std::string& path, const std::string& deed) {
-    const std::shared_ptr<Notebook> book = open(path).book;
+  const auto add = [&](const std::string& path, const std::string& name, const std::string& deed) {
+    const std::shared_ptr<Notebook> book = open(path, name).book;
     add_to(traces, {timeline_, author_.now().of_job, author_.rank, book->identity(), book->folder(),
                     deed.substr(0, kMostBytesOfDeed)});
   };
@@ -129,9 +133,13 @@ void Notebooks::leave_traces(std::span<const Change> changes, core::StepId step)
   for (const Change& change : changes) {
     if (earlier || !paths.insert(change.path).second) continue;
     const std::string path = real_path_of(change);
-    add(path, change.kind == Change::Kind::kCommand ? fmt::format("ran `{}`", change.text)
-                                                    : "changed " + path);
-    if (change.kind == Change::Kind::kRename) add(real_path(change.text, false), "renamed " + path);
+    if (change.kind == Change::Kind::kCommand) {
+      add(path, ".", fmt::format("ran `{}`", change.text));
+    } else {
+      add(path, change.path, "changed " + path);
+    }
+    if (change.kind == Change::Kind::kRename)
+      add(real_path(change.text, false), change.text, "renamed " + path);
   }
   traces_of_batch_ = read_traces(traces);
   observe(worker_, step, as_observed_value(traces));
@@ -159,16 +167,41 @@ void Notebooks::note_save() {
 
 std::shared_ptr<Notebook> Notebooks::notebook_in(const std::string& folder) {
   const auto identity = folder.empty() ? std::nullopt : Notebook::identity_in(folder, author_);
-  if (!identity) return nullptr;
+  if (!identity || (folder != home_ && ways_.is_left_behind(folder))) return nullptr;
   std::shared_ptr<Notebook>& book = known_[*identity];
   if (!book || book->folder() != folder)
     book = std::make_shared<Notebook>(folder, *identity, author_);
   return book;
 }
 
+bool Notebooks::is_left_behind(const std::string& folder) {
+  return !folder.empty() && folder != home_ && Notebook::identity_in(folder, author_) &&
+         ways_.is_left_behind(folder);
+}
+
+// Empty if the job was copied without it.
+std::string Notebooks::present_folder(const std::string& folder) {
+  return is_left_behind(folder) ? ways_.copy_of(folder).value_or("") : folder;
+}
+
+// A notebook is taken back as a whole.
+void Notebooks::require_unsplit(const NotebookSet& books) const {
+  for (const auto& [identity, book] : books) {
+    if (!ways_.is_split(book->folder()) ||
+        std::ranges::none_of(steps_back_in({{identity, book}}),
+                             std::bind_front(&Notebooks::is_abandoned, this)))
+      continue;
+    throw UsageError(fmt::format(
+        "the program changes files in {0} and in its copy {1}, so this resume would take back the "
+        "files of both. Resume the job where it first ran. Or move {0} away, and put a link to "
+        "the copy in its place",
+        book->folder(), ways_.copy_of(book->folder()).value_or("")));
+  }
+}
+
 void Notebooks::add_reachable(const std::string& folder, NotebookSet& books) {
   for (std::vector<std::string> due{folder}; !due.empty();) {
-    const std::shared_ptr<Notebook> book = notebook_in(due.back());
+    const std::shared_ptr<Notebook> book = notebook_in(present_folder(due.back()));
     due.pop_back();
     if (book && books.emplace(book->identity(), book).second)
       std::ranges::move(book->references(), std::back_inserter(due));
@@ -201,6 +234,7 @@ void Notebooks::settle(const std::string& folder) {
     add_reachable(folder, books);
     std::erase_if(books, [](const auto& book) { return book.second->is_settled(); });
     if (books.empty()) return;
+    require_unsplit(books);
     take_back(books, std::bind_front(&Notebooks::is_abandoned, this));
   }
 }
@@ -250,11 +284,16 @@ std::shared_ptr<Notebook> Notebooks::open_home() {
   return home_.empty() ? nullptr : open_in(home_);
 }
 
-Place Notebooks::open(const std::string& real_path) {
+Place Notebooks::open(const std::string& real_path, const std::string& name) {
   Place place = find(real_path);
-  if (!place.book) {
+  const bool is_found = place.book != nullptr;
+  if (!is_found) {
     const std::vector<std::string> folders = folders_on_mount(real_path);
     auto folder = std::ranges::find(folders, start_);
+    if (folder == folders.end()) {
+      folder = std::ranges::find_if(folders, std::bind_front(&Notebooks::is_left_behind, this));
+      if (folder != folders.end()) ways_.return_to(*folder);
+    }
     if (folder == folders.end()) folder = std::ranges::find_if(folders, can_write);
     if (folder == folders.end()) {
       throw Obstacle(fmt::format(
@@ -265,6 +304,8 @@ Place Notebooks::open(const std::string& real_path) {
     place.book = open_in(*folder);
     place.all.emplace(place.book->identity(), place.book);
   }
+  if (!name.empty()) ways_.note(*place.book, name);
+  if (!is_found) settle(place.book->folder());  // which may have been left behind
   if (const std::string& folder = place.book->folder(); folder != home_) {
     folders_.insert(folder);
     if (const std::shared_ptr<Notebook> home = open_home()) home->refer_to(folder);

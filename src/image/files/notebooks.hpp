@@ -13,6 +13,7 @@
 #include "polder/job.hpp"
 
 #include "image/files/trace.hpp"
+#include "image/files/ways.hpp"
 
 namespace polder::image {
 
@@ -44,7 +45,8 @@ class Notebooks {
 
   std::string real_path_of(const Change& change) const;
   Place find(const std::string& real_path);
-  Place open(const std::string& real_path);  // makes a notebook if need be
+  // Makes a notebook if need be. `name` is the program's, if it is about to change the file.
+  Place open(const std::string& real_path, const std::string& name = {});
   // That of the folder where the program starts, or else of the user's home. It refers to all
   // others, and notes commands. Null if neither can be written.
   std::shared_ptr<Notebook> open_home();
@@ -67,6 +69,9 @@ class Notebooks {
 
  private:
   std::shared_ptr<Notebook> notebook_in(const std::string& folder);
+  bool is_left_behind(const std::string& folder);
+  std::string present_folder(const std::string& folder);
+  void require_unsplit(const NotebookSet& books) const;
   void add_reachable(const std::string& folder, NotebookSet& books);
   void settle(const std::string& folder);
   void require_traced_notebooks(std::uint64_t saved_timeline);
@@ -77,6 +82,7 @@ class Notebooks {
 
   core::Worker& worker_;
   Author author_;
+  Ways ways_{author_};
   std::string start_;  // the folder, if it can be written
   std::string home_;
   NotebookSet known_;

@@ -1,5 +1,7 @@
 # An MPI job whose results folder was restored from a backup leaves a gap in its log
 
+**Open.** The reported case is mended, but not one in which a command has run after the save. It may have put the older file there, and a static tool leaves no list of what it wrote.
+
 **Found by** independent testing of the operator's tools, by a model.
 
 **How it showed.** A job was stopped twice, and `out/` was put back as it had been at the first stop. The resume ended with status 0, and the log lacked the rows between the two stops.
@@ -14,4 +16,4 @@
 
 **What failed.** Put back at the very start, the log still lost a row that had been written after the save: the notes called it done, so the replay left it out. The file now waits for the replay's end.
 
-**Test.** `test_a_log_that_is_restored_without_the_notes_gets_no_gap` and the two after it in `tests/mpi/test_mpi_ordeals.py`.
+**Test.** `test_a_log_that_is_restored_without_the_notes_gets_no_gap` and the three after it in `tests/mpi/test_mpi_ordeals.py`, of which the first is expected to fail.

@@ -442,6 +442,20 @@ def test_a_log_that_is_restored_without_the_notes_gets_no_gap(ordeal, copy, faul
     assert ordeal.answer() == "abcd"
 
 
+@pytest.mark.xfail(strict=True, reason="any command after the save explains an older version")
+def test_a_command_hides_no_restored_log(ordeal):
+    ordeal.case = "logs_beside_a_command"
+    ordeal.stop_at("start")
+    shutil.copy2(ordeal.home / "log", ordeal.folder / "backup")
+    ordeal.open("start")
+    ordeal.stop_at("middle")
+    ordeal.open("middle")
+    ordeal.replay()
+    shutil.copy2(ordeal.folder / "backup", ordeal.home / "log")
+    result = ordeal.finish()
+    assert result.status != 0 or "abcd" in result.stdout
+
+
 def test_a_log_that_the_user_has_shortened_stays_so(ordeal):
     ordeal.case = "logs_between_gates"
     ordeal.open("middle")

@@ -4,7 +4,7 @@
 
 **Found by** the tests of that fix, written by a model.
 
-**How it shows.** A command appends by `>>` in a superstep that is interrupted, and its line comes twice. So do the lines of an open stream of C that is line-buffered, or that fills its buffer within a superstep.
+**How it shows.** A program that takes a shell's place, as by `exec`, appends by `>>` in a superstep that is interrupted, and its line comes twice. So do the lines of an open stream of C that is line-buffered, or that fills its buffer within a superstep.
 
 **Cause.** The C library calls `write` directly. A shell hands the descriptor on, so its closing is not heard either.
 

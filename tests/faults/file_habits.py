@@ -328,8 +328,7 @@ def logs_alone(out: Path, now: Moment, rank: int) -> None:
             print(now, log.tell(), file=log)
         if isinstance(now, int):
             assert (out / "log").read_text().splitlines()[-1].startswith(f"{now} ")
-        if now != 7:  # see test_library_files.py
-            subprocess.run(f"echo {now} >>by-shell", shell=True, check=True, cwd=out)
+        subprocess.run(f"echo {now} >>by-shell", shell=True, check=True, cwd=out)
         file = os.open(out / "by-seek", os.O_RDWR | os.O_CREAT)
         os.write(file, f"{now} {os.lseek(file, 0, os.SEEK_END)}\n".encode())
         os.close(file)

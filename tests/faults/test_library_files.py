@@ -121,6 +121,44 @@ def test_a_stream_goes_on_although_the_supersteps_change_their_folder(interrupt,
     assert (tmp_path / "out/rows").read_text() == ROWS
 
 
+REDIRECTIONS = {
+    "freopen": '_c.freopen(b"rows", b"w", ctypes.c_void_p.in_dll(_c, "stdout"))',
+    "dup2": '_file = open("rows", "w"); os.dup2(_file.fileno(), 1); _file.close()',
+}
+
+
+@pytest.mark.parametrize("way", REDIRECTIONS)
+def test_a_redirected_standard_output_goes_on_from_a_save(interrupt, tmp_path, way):
+    opening = f"_c = ctypes.CDLL(None); {REDIRECTIONS[way]}"
+    result = interrupt("crash", opening, '_c.puts(b"%d" % step.number)', "_c.fflush(None)")
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/rows").read_text() == ROWS
+
+
+def test_a_resume_names_a_file_that_has_lost_saved_rows(folder):  # noqa: F811
+    row = "print(step.number, file=_rows, flush=True)"
+    body = LOOP % ('_rows = open("rows", "w")', row, "pass")
+    job = folder.start(body, save_every=5)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 5)
+    job.kill()
+    folder.open("go")
+    (folder.path / "out/rows").write_text(ROWS[:6])
+    result = folder.start(body, save_every=5).finish()
+    assert result.status == 1 and "/rows' had 10 bytes at the save" in result.stderr, result
+    assert (folder.path / "out/rows").read_text() == ROWS[:6]
+    (folder.path / "out/rows").write_text(ROWS[:10])
+    folder.start(body, save_every=5)
+    assert folder.finish() == {"rows": ROWS}
+
+
+def test_a_file_may_be_shortened_after_the_save(interrupt, tmp_path):
+    row = "step.number == 6 and _rows.truncate(_rows.seek(0)); print(step.number, file=_rows)"
+    result = interrupt("resume", '_rows = open("rows", "w", 1)', row)
+    assert result.status == 0, result.stderr
+    assert (tmp_path / "out/rows").read_text() == "6\n7\n"
+
+
 def test_a_log_with_times_gets_each_line_once(interrupt, tmp_path):
     opening = 'logging.basicConfig(filename="log", format="%(relativeCreated)s %(message)s")'
     result = interrupt("crash", opening, "logging.warning(step.number)")
@@ -130,7 +168,7 @@ def test_a_log_with_times_gets_each_line_once(interrupt, tmp_path):
 
 @pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
 def test_a_command_that_is_run_again_appends_once(interrupt, tmp_path):
-    result = interrupt("resume", "pass", 'os.system(f"/bin/echo {step.number} >>log")')
+    result = interrupt("resume", "pass", 'os.system(f"exec /bin/echo {step.number} >>log")')
     assert result.status == 0, result.stderr
     assert (tmp_path / "out/log").read_text() == ROWS
 

@@ -3,11 +3,13 @@
 Rank 3 is in the pod that crashes, and rank 0 in the one that goes on.
 """
 
+import signal
 import textwrap
 
 import pytest
 
-from local_cluster import wait_until
+from faults.injuries import signal_all
+from local_cluster import has_exited, wait_until
 from scripted import PYTHON_ENV, script
 
 PRELUDE = """
@@ -47,7 +49,13 @@ class Folder:
         return self.job
 
     def await_gate(self, name, ranks=6):
-        wait_until(lambda: self.job.stderr.count(f"at the gate {name}:") >= ranks, name)
+        def have_come():
+            has_ended = self.job.launcher.poll() is not None
+            count = self.job.stderr.count(f"at the gate {name}:")
+            assert count >= ranks or not has_ended, self.job.stderr
+            return count >= ranks
+
+        wait_until(have_come, name)
 
     def open(self, gate):
         (self.path / gate).touch()
@@ -306,6 +314,69 @@ def test_a_rename_of_a_version_that_a_replay_has_put_back_fails_by_name(folder):
     assert f"{folder.path}/out/latest may be wrong" in job.stderr
     folder.start(body, save_every=3)
     assert folder.finish() == {"warning": "superstep 4"}
+
+
+def test_a_draft_that_a_crash_has_left_is_written_and_renamed_on_the_way_back(
+    start_job, tmp_path, folder
+):
+    body = """
+        for epoch in job.supersteps(3):
+            if job.rank == 0:
+                with open("draft", "w") as _draft:
+                    _draft.write(str(epoch.number))
+                    if epoch.number == 2:
+                        gate("go")
+                os.rename("draft", "published")
+            for step in epoch.pod.supersteps(4):
+                pass
+    """
+    command = script(tmp_path, PRELUDE + textwrap.dedent(body))
+    words = (
+        "--shape 2x3 --local 6 --dead-after 20 --save-every job=1000 --save-every pod=6",
+        *command,
+    )
+    folder.job = start_job(*words, env=PYTHON_ENV, directory=tmp_path / "job")
+    folder.await_gate("go", ranks=1)
+    folder.job.wait_for(
+        lambda now: now["pods"][0]["protected"] and (now["pods"][0]["saved"] or 0) >= 6
+    )
+    folder.job.crash_in_pod(0)
+    folder.await_gate("go", ranks=2)
+    folder.open("go")
+    assert folder.finish() == {"published": "2"}
+
+
+def test_a_machine_that_wakes_after_its_eviction_overwrites_no_file(start_job, tmp_path, folder):
+    body = """
+        for step in job.supersteps(4):
+            _is_old = (step.number, job.rank) == (1, 2) and not os.path.exists("../paused")
+            if _is_old:
+                gate("woken")
+            if job.rank == 2:
+                write("level", str(step.number))
+            if _is_old:
+                Path("../written").touch()
+            if step.number == 3:
+                gate("go")
+    """
+    command = script(tmp_path, PRELUDE + textwrap.dedent(body))
+    words = "--shape 3 --local 3 --spares 1 --dead-after 4 --save-every job=1000", *command
+    job = folder.job = start_job(*words, env=PYTHON_ENV, directory=tmp_path / "job")
+    folder.await_gate("woken", ranks=1)
+    machines = job.wait_for(lambda now: now["pods"][0]["protected"])["machines"]
+    [victim] = [one for one in machines if [worker["rank"] for worker in one["workers"]] == [2]]
+    folder.open("paused")
+    job.signal_machine(victim, signal.SIGSTOP)
+    folder.await_gate("go", ranks=3)
+    others = [one for one in machines if one is not victim]
+    signal_all(others, signal.SIGSTOP)  # so that nobody tells it
+    folder.open("woken")
+    job.signal_machine(victim, signal.SIGCONT)
+    worker = victim["workers"][0]["pid"]
+    wait_until(lambda: (tmp_path / "written").exists() or has_exited(worker), "its write")
+    signal_all(others, signal.SIGCONT)
+    folder.open("go")
+    assert folder.finish() == {"level": "3"}
 
 
 def test_a_superstep_that_runs_again_brings_back_no_file(folder):

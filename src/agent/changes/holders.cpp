@@ -72,12 +72,15 @@ std::set<std::string> databases_of(pid_t process) {
   return names;
 }
 
-std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others) {
+std::map<std::string, Holder> holders_of_files(pid_t worker, const std::set<int>& redirected,
+                                               std::set<pid_t> others) {
   std::map<std::string, Holder> holders;
   for (const std::string& name : mapped_by(worker, " rw-s ")) holders[name] = Holder::kWorker;
   for (const auto& [descriptor, name] : written_by(worker)) {
     holders[name] =
-        std::max(holders[name], descriptor > STDERR_FILENO ? Holder::kWorker : Holder::kOther);
+        std::max(holders[name], descriptor > STDERR_FILENO || redirected.contains(descriptor)
+                                    ? Holder::kWorker
+                                    : Holder::kOther);
   }
   others.merge(children_of(worker));
   others.erase(worker);

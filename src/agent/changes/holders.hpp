@@ -7,8 +7,10 @@
 
 namespace polder::changes {
 
-// By absolute name. The worker's children count as others too.
-std::map<std::string, Holder> holders_of_files(pid_t worker, std::set<pid_t> others = {});
+// By absolute name. The worker's children count as others too, and so do its standard streams
+// unless it has redirected them itself.
+std::map<std::string, Holder> holders_of_files(pid_t worker, const std::set<int>& redirected,
+                                               std::set<pid_t> others = {});
 
 // The files that it has locked through a descriptor that can write, or has mapped only to read.
 std::set<std::string> databases_of(pid_t process);

@@ -342,6 +342,16 @@ bool Judge::is_emptied_again(const std::string& name) const {
   });
 }
 
+bool Judge::cannot_have_shrunk(const std::string& name) const {
+  const auto may_have_cut = [&](const Author& author, const Note& note) {
+    const auto is_since = [&](const std::optional<Moment>& change) {
+      return change && !precedes(run_.shape, author.rank, *change, worker_.rank, worker_.start);
+    };
+    return is_since(note.replaced) || is_since(note.last_cut) || note.was_emptied_on_way_back;
+  };
+  return is_filled(name) && !any(notebook_.notes_on(name), may_have_cut) && !is_ahead(name, false);
+}
+
 bool Judge::is_emptied_later(const std::string& name) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return !is_mate(author.rank) && note.renamed_with.empty() && !note.first_removal &&

@@ -79,6 +79,9 @@ class Judge {
   bool is_emptied_again(const std::string& name) const;
   bool is_emptied_later(const std::string& name) const;
 
+  // Whether the notes know the file, and no change since `start` that could have shortened it.
+  bool cannot_have_shrunk(const std::string& name) const;
+
   // For the way back: whether an edit could destroy what supersteps before the save have written.
   bool keeps_from_edit(const std::string& name) const;
 

@@ -36,7 +36,8 @@ struct Author {
 enum class Holder : std::uint8_t {
   kNobody,
   kWorker,
-  kOther,  // another process, or a standard stream. Neither could be led from a shadow to the file
+  kOther,  // another process, or an inherited stream. Neither could be led from a shadow to the
+           // file
 };
 
 // An opening to append, of which all bytes are in the file.

@@ -68,7 +68,26 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
                [this] {
                  for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(&watch_); });
                },
-               &watch_} {}
+               &watch_,
+               std::bind_front(&OrderKeeper::last_standstill, this)},
+      shortest_standstill_(options.settings.dead_after / 2),
+      pulse_(loop) {
+  beat();
+}
+
+void OrderKeeper::beat() {
+  last_standstill();
+  pulse_.expires_after(shortest_standstill_ / 2);
+  pulse_.async_wait([this](std::error_code error) {
+    if (!error) beat();
+  });
+}
+
+std::optional<Time> OrderKeeper::last_standstill() {
+  const Time now = Time::clock::now();
+  if (now - std::exchange(last_awake_, now) > shortest_standstill_) woken_ = now;
+  return woken_;
+}
 
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;

@@ -125,6 +125,12 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
     lost_streams_[name_of(request.path.data(), 0)] = request.flags == input_socket::kOverwrites;
     return {};
   }
+  if (request.act == Act::kFindsShort) {
+    const std::string name = name_of(request.path.data(), 0);
+    context_.notebook_for(name).refresh();
+    return !remade_.contains(name) && judge_of(name).cannot_have_shrunk(name) ? input_socket::kDone
+                                                                              : "";
+  }
   if (request.act >= Act::kWillAppend) return answer_on_write(question);
   if (request.moves > moves_) read_.clear();
   moves_ = std::max(moves_, request.moves);
@@ -153,6 +159,11 @@ std::string WorkerChanges::answer(const input_socket::Question& question) {
   execution_.is_in_loop =
       request.place != input_socket::Place::kOutsideLoops ||
       (request.moves == 0 && !execution_.is_on_way_back && execution_.now.stretch > 0);
+  if (request.act >= Act::kEndStretch) {
+    redirected_.clear();
+    for (const input_socket::Part& part : question.parts)
+      redirected_.insert(static_cast<int>(part.number));
+  }
   if (request.syncs()) return sync(question.process) ? "" : input_socket::kDone;
   if (request.act == Act::kEndStretch)
     return end_stretch(question.process) ? input_socket::kDone : "";
@@ -421,12 +432,21 @@ void WorkerChanges::note_if_read_back(const std::string& name) {
   add_to_note(name, {.has_read_back = true});
 }
 
+// A machine that has stood still may not have heard yet that it was evicted.
+bool WorkerChanges::has_successor(const std::string& name) {
+  Notebook& notebook = context_.notebook_for(name);
+  const std::optional<Time> woken = context_.last_standstill();
+  if (woken && !notebook.is_read_since(*woken)) notebook.refresh();
+  const auto own = notebook.notes_on(name).find(author());
+  return own != notebook.notes_on(name).end() && own->second.noted_in > execution_.view;
+}
+
 bool WorkerChanges::is_overtaken(const Change& change) {
-  if (has_fresh_shadow(change.name)) return true;
+  if (has_fresh_shadow(change.name) || has_successor(change.name)) return true;
   if (!has_started_again()) return comes_too_late(change);
   if (execution_.is_on_way_back) {
     if (shadows_.current(change.name) != nullptr) return true;
-    if (remade_.contains(change.name)) return false;
+    if (remade_.contains(change.name) || rewritten_.contains(change.name)) return false;
     if (change.kind == Kind::kRemove && change.renamed_with.empty() &&
         judge_of(change.name).is_needed_by_zarr_array(change.name))
       return true;
@@ -461,6 +481,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
   if (!is_in_vain) renamed_with.empty() ? unsynced_.add(name) : unsynced_.add_tree(name);
   if (execution_.is_on_way_back) {
     if (kind != Kind::kRemove) note_if_remade(name);
+    if (kind == Kind::kReplace) rewritten_.insert(name);
     if (kind != Kind::kRemove && judge_of(name).expects_notes_on(name)) {
       notebook.add(name, author(), {.first = execution_.start, .last = execution_.start});
       return context_.flush(notebook);
@@ -509,7 +530,7 @@ void WorkerChanges::note(const Change& change, pid_t process) {
 // At each boundary, a worker that holds a shadow opens it anew by its old name.
 std::optional<std::string> WorkerChanges::follow_open_file(const Change& change, pid_t process) {
   if (shadows_.current(change.name) == nullptr ||
-      !holders_of_files(process).contains(shadows_.path_of(change.name)))
+      !holders_of_files(process, redirected_).contains(shadows_.path_of(change.name)))
     return std::nullopt;
   const std::vector<std::string> names = judge_of(change.name).later_names(change.name);
   if (names.empty()) return std::nullopt;
@@ -703,7 +724,7 @@ bool WorkerChanges::end_stretch(pid_t worker) {
   const Moment& now = execution_.now;
   std::set<pid_t> writers;
   for (const auto& [name, changed] : changed_) writers.insert(changed.process);
-  std::map<std::string, Holder> holders = holders_of_files(worker, std::move(writers));
+  std::map<std::string, Holder> holders = holders_of_files(worker, redirected_, std::move(writers));
   const bool holds_one =
       std::ranges::any_of(changed_, [&](const auto& one) { return holders.contains(one.first); });
   const std::set<std::string> databases =
@@ -766,7 +787,7 @@ void WorkerChanges::begin_stretch() {
 
 bool WorkerChanges::sync(pid_t worker) {
   bool holds_a_file = false;
-  const std::map<std::string, Holder> holders = holders_of_files(worker);
+  const std::map<std::string, Holder> holders = holders_of_files(worker, redirected_);
   for (const auto& [name, before] : std::map(unaltered_)) {
     if (!has_been_altered(name, holders.contains(name))) continue;
     add_to_note(name, {.has_altered = true});

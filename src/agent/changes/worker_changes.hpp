@@ -25,6 +25,7 @@ class WorkerChanges {
     std::function<void(const std::function<void()>&)> try_writing;  // notes, which may fail
     std::function<void()> sync_notebooks;
     DiskWatch* watch = nullptr;
+    std::function<std::optional<Time>()> last_standstill;  // of this agent: when it has ended
 
     void flush(Notebook& notebook) const {
       try_writing([&] { notebook.flush(); });
@@ -105,6 +106,7 @@ class WorkerChanges {
                              const std::string& source);
   void note_if_remade(const std::string& name);
   bool would_lack_missed_file(const Change& change);
+  bool has_successor(const std::string& name);
   bool is_overtaken(const Change& change);
   bool comes_too_late(const Change& change);
   bool is_append_made(const Change& change);
@@ -130,6 +132,8 @@ class WorkerChanges {
   Shadows shadows_;
   std::map<std::string, Changed> changed_;  // in this stretch
   std::set<std::string> remade_;            // names that were free, and that the way back has used
+  std::set<std::string> rewritten_;         // the files themselves, by the way back
+  std::set<int> redirected_;                // standard streams
   std::set<std::size_t> read_;              // hashes of the paths, since the last move
   bool is_consuming_ = false;               // the present call removes one of those
   std::optional<std::string> missed_;       // a consumed file, by a listing in this stretch

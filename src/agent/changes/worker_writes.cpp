@@ -93,7 +93,8 @@ void WorkerChanges::note_log(const std::string& name, Log& log, bool is_save) {
 
 bool WorkerChanges::may_cut(const std::string& name) {
   // Such a file was too large for a shadow.
-  if (execution_.is_on_way_back && !remade_.contains(name) && judge_of(name).keeps_from_edit(name))
+  if (execution_.is_on_way_back && !remade_.contains(name) && !rewritten_.contains(name) &&
+      judge_of(name).keeps_from_edit(name))
     return false;
   add_to_note(name, {.last_cut = execution_.now});
   return true;
@@ -102,6 +103,7 @@ bool WorkerChanges::may_cut(const std::string& name) {
 std::optional<ByteRange> WorkerChanges::bytes_to_keep(const std::string& name, ByteRange range,
                                                       bool overwrites) {
   const Run& run = context_.run;
+  if (has_successor(name)) return range;
   if (run.shape.pod_count() == 1 || execution_.is_on_way_back) return std::nullopt;
   Notebook& notebook = context_.notebook_for(name);
   Overwrites& all = overwrites_

@@ -305,6 +305,7 @@ Answer Checker::act_on(const std::string& name, const Question& question) {
     case Act::kWillWrite:
     case Act::kWillCut:
     case Act::kHasLostStream:
+    case Act::kFindsShort:
       break;
     case Act::kResolve:
       names_.adopt_links_of(path);

@@ -54,6 +54,7 @@ enum class Act : std::uint8_t {
   kWillWrite,
   kWillCut,
   kHasLostStream,  // that the save had open on this file. See worker/loops/saved_streams.hpp
+  kFindsShort,     // than at the save. Answered with kDone if no change explains that
 };
 
 // Whether the call tells the program if the path is there, and leaves it as it is.

@@ -220,6 +220,14 @@ void order_writes(int descriptor, int flags) {
   file.process = ::getpid();
 }
 
+int duplicate_in_order(int descriptor, int number, int (*duplicate)(int, int)) {
+  if (descriptor == number) return duplicate(descriptor, number);
+  const int result = close_by(number, [&] { return duplicate(descriptor, number) < 0 ? -1 : 0; });
+  if (result < 0) return result;
+  if (opened(descriptor) != nullptr) order_writes(number, ::fcntl(number, F_GETFL));
+  return number;
+}
+
 std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset) {
   Opened* const file = opened(descriptor);
   if (file == nullptr ||
@@ -290,6 +298,10 @@ off_t lseek(int descriptor, off_t offset, int from) noexcept {
 bool polder_writes_in_sequence(int descriptor) {
   const Opened* const file = opened(descriptor);
   return file != nullptr && (file->appends || !file->has_sought);
+}
+
+bool polder_has_opened(int descriptor) {
+  return opened(descriptor) != nullptr && size_of(descriptor) >= 0;
 }
 
 int polder_moves_before_opening(int descriptor) {

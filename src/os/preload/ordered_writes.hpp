@@ -16,6 +16,8 @@ inline constexpr off_t kAtItsPlace = -1;
 
 void order_writes(int descriptor, int flags);  // after each opening
 
+int duplicate_in_order(int descriptor, int number, int (*duplicate)(int, int));  // as by dup2
+
 // These two leave errno alone unless a write fails. The first gives none if nothing is left out.
 std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset);
 void note_written(int descriptor, Pieces pieces, ssize_t count);

@@ -240,7 +240,7 @@ int __dprintf_chk(int file, int level, const char* format, ...) {  // NOLINT
 
 int dup2(int file, int number) noexcept {
   if (is_of_a_standard_stream(number)) lent(file);
-  return (next_dup2 != nullptr ? next_dup2 : POLDER_NEXT(dup2))(file, number);
+  return duplicate_in_order(file, number, next_dup2 != nullptr ? next_dup2 : POLDER_NEXT(dup2));
 }
 
 int posix_spawn_file_actions_adddup2(posix_spawn_file_actions_t* actions, int file,

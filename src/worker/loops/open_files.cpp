@@ -106,12 +106,17 @@ std::string file_of(int descriptor) {
   return fs::read_symlink(path_of(descriptor), closed);
 }
 
+bool is_redirected(int standard_stream) {
+  return ask_preloaded("polder_has_opened", standard_stream);
+}
+
 std::vector<int> writable_descriptors() {
   std::vector<int> found;
   for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
-    if (descriptor > STDERR_FILENO && writes) found.push_back(descriptor);
+    if (writes && (descriptor > STDERR_FILENO || is_redirected(descriptor)))
+      found.push_back(descriptor);
   }
   return found;
 }

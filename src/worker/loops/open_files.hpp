@@ -13,7 +13,8 @@
 
 namespace polder::worker {
 
-std::vector<int> writable_descriptors();  // but the standard streams
+bool is_redirected(int standard_stream);  // to a file, by the program itself
+std::vector<int> writable_descriptors();  // but the other standard streams
 std::string path_of(int descriptor);      // under /proc
 std::string file_of(int descriptor);
 std::optional<std::string> file_of_shadow(const std::string& path);

@@ -1,6 +1,7 @@
 #include "worker/loops/saved_streams.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -58,6 +59,7 @@ void follow_folder(SavedStreams& saved, const std::set<std::string>& held) {
       by_name[present_name(name)] = std::move(value);
   };
   rename(saved.places);
+  rename(saved.sizes);
   rename(saved.units);
   rename(saved.libraries);
   for (const std::string& name : std::exchange(saved.running, {}))
@@ -86,6 +88,28 @@ bool has_bytes(const std::string& file, std::uint64_t count) {
   std::error_code missing;
   const std::uint64_t size = fs::file_size(file, missing);
   return !missing && count <= size;
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+// Another host may have an older file of that name on a disk of its own.
+void require_saved_bytes(const SavedStreams& saved) {
+  if (saved.host != host_name() || is_set(kAcceptOldSaveVariable)) return;
+  for (const auto& [name, size] : saved.sizes) {
+    input_socket::Path answer;
+    if (has_bytes(name, size) || !has_bytes(name, 0) ||
+        input_socket::ask(input_socket::Act::kFindsShort, AT_FDCWD, name.c_str(), answer) !=
+            answer.data())
+      continue;
+    throw UsageError(fmt::format(
+        "'{}' had {} bytes at the save that this worker starts from, and now has fewer. Put the "
+        "newer file back and resume. To go on at its end, resume with --accept-incomplete-save",
+        name, size));
+  }
 }
 
 void forbid_new_beginning(const std::string& name, bool by_an_edit_too) {
@@ -124,7 +148,7 @@ void note_opened_streams() {
 }
 
 SavedStreams save_streams(const OpenFiles& files) {
-  SavedStreams saved{starting_folder()};
+  SavedStreams saved{.folder = starting_folder(), .host = host_name()};
   std::set<std::string>& written = known().written;
   for (const Stream& stream : files.streams) {
     if (stream.has_written) written.insert(name_of(stream.descriptor));
@@ -134,6 +158,9 @@ SavedStreams save_streams(const OpenFiles& files) {
     const std::int64_t place = written.contains(name) ? stream.place() : -1;
     if (place < 0) continue;
     saved.places[name].push_back(place);
+    if ((::fcntl(stream.descriptor, F_GETFL) & O_APPEND) == 0 &&
+        !file_of_shadow(file_of(stream.descriptor)))
+      saved.sizes[name] = fs::file_size(path_of(stream.descriptor));
     if (stream.unit) saved.units[name] = *stream.unit;
     if (has_gone_on(stream, name)) saved.running.insert(name);
   }
@@ -155,15 +182,16 @@ void return_streams_to(SavedStreams saved, const std::function<void()>& arrive) 
   follow_folder(saved, held);
   require_libraries_to_go_on(saved, files);
   arrive();
+  require_saved_bytes(saved);
   for (const auto& [stream, first_name] : streams) {
     const std::string name = name_of(stream.descriptor);
     held.insert(name);
     auto& left = saved.places[saved.places.contains(first_name) ? first_name : name];
     if (left.empty()) continue;
     known().written.insert(name);
-    if (file_of_shadow(file_of(stream.descriptor)) ||
-        has_bytes(path_of(stream.descriptor), left.front()))
-      stream.move_to(static_cast<std::int64_t>(left.front()));
+    const bool is_shadow = file_of_shadow(file_of(stream.descriptor)).has_value();
+    const std::uint64_t end = is_shadow ? left.front() : fs::file_size(path_of(stream.descriptor));
+    stream.move_to(static_cast<std::int64_t>(std::min(left.front(), end)));  // and leaves no hole
     left.erase(left.begin());
   }
   for (const auto& [name, left] : saved.places) {

@@ -15,12 +15,14 @@ namespace polder::worker {
 struct SavedStreams {
   std::string folder;                                        // in which the program has started
   std::map<std::string, std::vector<std::uint64_t>> places;  // in their descriptors' order
+  std::string host;
+  std::map<std::string, std::uint64_t> sizes;  // of those that do not append
   std::map<std::string, Unit> units;
   std::set<std::string> running;  // it has gone on after the stretch that opened it
   std::map<std::string, Library> libraries;
 
   bool empty() const { return places.empty() && libraries.empty(); }
-  POLDER_FIELDS(folder, places, units, running, libraries)
+  POLDER_FIELDS(folder, places, host, sizes, units, running, libraries)
 };
 
 // At the end of a stretch that has opened a file, and leaves it open.

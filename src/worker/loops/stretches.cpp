@@ -20,7 +20,11 @@ bool has_unsynced_files = false;
 // Returns whether the answer is kDone.
 bool tell_agent(Act act, int flags = 0) {
   input_socket::Path answer;
-  return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer) == answer.data();
+  std::vector<input_socket::Part> redirected;
+  for (const int standard : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (is_redirected(standard)) redirected.push_back({static_cast<std::uint64_t>(standard)});
+  }
+  return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer, redirected) == answer.data();
 }
 
 // The agent answers with the file itself, once the replay has to write there.

@@ -398,6 +398,23 @@ TEST_F(InputChecker, LetsHostsDifferInAnArgumentButNotInASize) {
   EXPECT_THAT(restart, refuses("own has changed"));
 }
 
+TEST_F(InputChecker, LetsGoOfAClosedFileWhoseCopyIsStoredLater) {
+  const fs::path rain = folder / "rain";
+  std::ofstream(rain) << "1";
+  one.checker.note_file(rain, Record::Kind::kData, true);
+  Record record = one.checker.ledger().at(rain);
+  record.copied = false;
+  other.checker.learn({{rain, record}});
+  Question question{{.act = Act::kUpdate, .flags = O_RDWR | O_CLOEXEC}};
+  rain.native().copy(question.request.path.data(), PATH_MAX - 1);
+  other.checker.answer(question);
+  other.checker.check_files(Check::kQuick);
+  one.tell(other);
+  other.checker.check_files(Check::kQuick);
+  std::ofstream(rain) << "22";
+  EXPECT_NO_THROW(other.checker.check_files(Check::kQuick));
+}
+
 TEST_F(InputChecker, LetsHostsDifferOnlyInAFileThatTheProgramWouldCreate) {
   for (const int creates : {0, O_CREAT}) {
     Machine here{.command = {"sh", terrain}};

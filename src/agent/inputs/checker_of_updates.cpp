@@ -237,7 +237,8 @@ std::vector<std::string> Checker::closed_files() {
     if (processes.empty() && find(name)->copied && !is_lent(name)) closed.push_back(name);
   }
   std::erase_if(readers_, [&](const auto& one) {
-    return one.second.empty() || is_written(one.first) || !can_copy(*find(one.first));
+    const Record& record = *find(one.first);  // whose copy may be on its way into the store
+    return (one.second.empty() && record.copied) || is_written(one.first) || !can_copy(record);
   });
   return closed;
 }

@@ -6,6 +6,9 @@
 
 **Cause.** A rank waits for all background commands, since any may yet write a result.
 
+**Attempt.** Waiting only for a command that has a result open, or only for some time, would end the job with status 0 before `(sleep 60; cp map results) &` has written.
+Nothing that can be seen of that command tells it from a monitor.
+
 **Meanwhile.** End the command. Without the wait, a part of a result could pass for the whole, which is worse.
 
 **Test.** `test_a_command_that_writes_no_result_is_not_waited_for` in `tests/launch/test_mpi_collected.py`.

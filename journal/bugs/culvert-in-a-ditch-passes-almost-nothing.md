@@ -12,6 +12,6 @@ period. The gain also grew without bound as the step shortened.
 more. The gain is bounded by the barrel's own inertia. Of 320, two still swing by over 5%, and neither is cut off. Damping at the outlet alone left 6
 of 48. With no bound on what it holds, a slow tide put 166 m³ into a pipe that fed a pit of 4 m².
 
-**Cost:** While its outlet rises, a culvert holds up to twice as much water. A state has that wave in column 15.
+**Cost:** While its outlet rises, a culvert holds up to three times as much water. A state has that wave in column 15.
 
 **Test:** `tests/flood_physics/test_culverts.py`.

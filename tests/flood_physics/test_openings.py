@@ -113,6 +113,12 @@ def test_a_sag_in_a_crest_spills_from_its_lowest_point_on(lab, degrees):
     check([near("discharge", flow, 1.705 * 0.4 * 0.25**2.5 * 30 / 0.6, 0.05)])
 
 
+def test_a_weir_has_no_length_beyond_the_grid(lab):
+    grid = Grid(24, 3, 25)
+    out = lab.run(grid, **pools(grid, 0, 0), weir=[{"points": [[300, 85], [300, -10]], "crest": 0}])
+    check([near("discharge", out.structure("weir 1").values[-1], 1.705 * 75, 0.02)])
+
+
 @pytest.mark.parametrize("crests", [(0.5, 0.5), (0.5, 0.1)])
 def test_flows_over_stretches_that_are_drawn_both_ways_add_up(lab, tmp_path, crests):
     stretches = [[[300, 700], [300, 250]], [[300, -100], [300, 250]]]

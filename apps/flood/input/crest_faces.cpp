@@ -10,13 +10,12 @@ namespace {
 constexpr double kLongestWalk = 2e4;  // cells
 
 // The shares of the way between which a line comes near the grid. They are equal if it does not.
-std::pair<double, double> part_near(const Segment& line, const Window& grid) {
-  constexpr double kMargin = 4;
+std::pair<double, double> part_near(const Segment& line, const Window& grid, double margin) {
   double first = 0;
   double last = 1;
   const auto clip = [&](double from, double to, Index count) {
-    const double one = (-kMargin - from) / (to - from);
-    const double other = (static_cast<double>(count) + kMargin - from) / (to - from);
+    const double one = (-margin - from) / (to - from);
+    const double other = (static_cast<double>(count) + margin - from) / (to - from);
     first = std::clamp(std::fmin(one, other), first, last);
     last = std::clamp(std::fmax(one, other), first, last);
   };
@@ -56,8 +55,9 @@ std::vector<Crest> crests_along(const Segment& line, double first_height, double
                             corner(face.row + 1, face.column + 1)));
   };
   // Rounding may give a part other stairs than the whole, so only very long lines are cut.
+  constexpr double kMargin = 4;
   const bool is_long = std::abs(down) + std::abs(across) > kLongestWalk;
-  const auto part = is_long ? part_near(line, grid) : std::pair(0.0, 1.0);
+  const auto part = is_long ? part_near(line, grid, kMargin) : std::pair(0.0, 1.0);
   walk_stair(point_on(line, part.first), point_on(line, part.second),
              [&](const CellFace& face, double) { add(face); });
   if (crests.empty() && (down != 0 || across != 0)) {
@@ -65,6 +65,12 @@ std::vector<Crest> crests_along(const Segment& line, double first_height, double
     crests[0].is_beside_last = true;
   }
   cuts.back() = 1;
+  // An end just beyond the grid has no face of its own, and must not lengthen the last one.
+  if (!crests.empty() && !crests[0].is_beside_last) {
+    const auto [first, last] = part_near(line, grid, 0);
+    if (is_within(crests.front().face, grid)) cuts.front() = std::min(first, cuts[1]);
+    if (is_within(crests.back().face, grid)) cuts.back() = std::max(last, cuts.end()[-2]);
+  }
   for (std::size_t at = 0; at < crests.size(); ++at) {
     crests[at].length =
         static_cast<float>((cuts[at + 1] - cuts[at]) * std::sqrt(down * down + across * across));

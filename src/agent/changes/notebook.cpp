@@ -48,6 +48,40 @@ void convert_names(std::string& name, Note& note, const auto& convert) {
   }
 }
 
+// Where names now lead. No noted name had a link on its way, so one that is there now and is not
+// the job's own stands for what the user has moved.
+class Moves {
+ public:
+  explicit Moves(const Notebook& notebook) : notebook_(notebook) {}
+
+  fs::path within_present_folder(const fs::path& name) {
+    return name.has_relative_path() ? present(name.parent_path()) / name.filename() : name;
+  }
+
+  fs::path present(const fs::path& name) {
+    if (const auto known = known_.find(name); known != known_.end()) return known->second;
+    const fs::path path = within_present_folder(name);
+    const std::optional<FileStamp> link = stamp_of_link(path);
+    std::error_code dangles;
+    const bool is_moved =
+        link && S_ISLNK(link->mode) && !may_have_made(name, *link) && !may_have_made(path, *link);
+    const fs::path target = is_moved ? fs::canonical(path, dangles) : path;
+    return known_[name] = dangles ? path : target;
+  }
+
+ private:
+  bool may_have_made(const std::string& name, const FileStamp& link) const {
+    return std::ranges::any_of(notebook_.notes_on(name), [&](const auto& one) {
+      const Note& note = one.second;
+      return note.has_written && !note.has_appended &&
+             note.size_left.value_or(link.size) == link.size;
+    });
+  }
+
+  const Notebook& notebook_;
+  std::map<fs::path, fs::path> known_;
+};
+
 }  // namespace
 
 fs::path home_of_notebook(const fs::path& name) {
@@ -94,6 +128,28 @@ std::size_t Notebook::take_records(std::string_view bytes) {
     }
   }
   return bytes.size() - rest.size();
+}
+
+// To look at each of a long job's frames would take too long, and a way back opens none of them.
+void Notebook::follow_moves_before(std::uint64_t run) {
+  if (std::exchange(followed_before_, run) == run) return;
+  Moves moves(*this);
+  std::vector<Entry> moved;
+  for (const auto& [name, notes] : notes_) {
+    for (const auto& [author, note] : notes) {
+      if (name.empty() || author.run == run) continue;
+      const bool is_frame = note.first_in_loop == note.last.stretch && !note.has_appended &&
+                            note.first.stretch == note.last.stretch;
+      const auto follow = [&](const fs::path& old) {
+        return is_frame ? moves.within_present_folder(old) : moves.present(old);
+      };
+      if (follow(name) == name) continue;
+      Entry& entry = moved.emplace_back(Entry{name, author, note});
+      convert_names(entry.name, entry.note, follow);
+      if (may_be_of_original(name)) renamed_under_other_base_.insert(entry.name);
+    }
+  }
+  for (const Entry& entry : moved) enter(entry);
 }
 
 void Notebook::enter(const Entry& entry) {

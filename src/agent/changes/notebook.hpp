@@ -35,6 +35,8 @@ class Notebook {
 
   // Reads what other agents have added.
   void refresh();
+  // Gives other runs' notes to the files that have been moved, with a link left in their place.
+  void follow_moves_before(std::uint64_t run);
   bool is_read_since(Time then) const { return refreshed_ >= then; }
   bool is_stale() const;  // so that reading it again takes at most a tenth of the time
 
@@ -81,6 +83,7 @@ class Notebook {
   bool is_own_file_whole_ = false;
 
   std::map<std::filesystem::path, std::size_t> bytes_read_;
+  std::optional<std::uint64_t> followed_before_;
   std::optional<Time> refreshed_;
   Duration refresh_time_{};
 };

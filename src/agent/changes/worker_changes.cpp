@@ -281,6 +281,7 @@ bool WorkerChanges::has_started_again() const {
 void WorkerChanges::take_up(Notebook& notebook) {
   if (!taken_up_.insert(&notebook).second) return;
   if (!notebook.is_read_since(started_)) notebook.refresh();
+  notebook.follow_moves_before(context_.run.id);
   std::set<std::string> sources;
   for (const auto& [from, to] : Judge(context_.run, execution_, notebook).renames_to_undo()) {
     if (notebook.may_be_of_original(from)) {

@@ -505,6 +505,34 @@ def test_a_closure_from_setstate_shares_the_parts_of_its_object(stop_and_resume)
     assert (result.status, result.stdout) == (0, "[7, 3]\n" * 2), result.stderr
 
 
+@pytest.mark.parametrize("look_up", ["names[self]", "names.get(self)", "names[self.box]"])
+def test_a_class_that_pickles_itself_finds_itself_by_identity(stop_and_resume, look_up):
+    body = f"""
+        class Box:
+            pass
+
+        class Gauge:
+            def __getstate__(self):
+                return {{"name": {look_up}}}
+
+            def __setstate__(self, state):
+                self.tell = lambda: state["name"]
+
+        names = {{}}
+        for year in job.supersteps(2):
+            if year.number == 0:
+                gauge = Gauge()
+                gauge.box, gauge.level = Box(), 0
+                names[gauge] = names[gauge.box] = "weir"
+                gauge.__setstate__({{"name": "weir"}})
+                continue
+            gauge.level = gauge.box.level = 1
+    """
+    end = "        job.print(gauge.tell())"
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
+    assert (result.status, result.stdout) == (0, "weir\n" * 2), result.stderr
+
+
 def test_a_dropped_nest_of_lists_takes_no_deep_stack(run_script):
     body = """
         for step in job.once():

@@ -1,6 +1,6 @@
 # A kept Fortran allocatable is lost after a crash if it has grown or been swapped
 
-**Open.** Arrays of numbers and logicals are followed, and a move of any other kept allocatable fails the calm run by name. Two moves of the latter stay unseen: of one that has no elements at the `keep`, and a swap, unless it is of arrays in a module or with `save`.
+**Open.** Arrays of numbers and logicals are followed, and a move of any other kept allocatable fails the calm run by name. Two moves of the latter stay unseen: of one that has no elements at the `keep`, and a swap, unless all its arrays are in a module or have `save`.
 
 **Found by** independent testing of the language bindings, by a model.
 
@@ -10,7 +10,7 @@
 
 **Fix.** `polder_keep` is generic. A procedure for each type and rank gets the allocatable's own descriptor, and saves its bounds with its cells. An elemental one takes all else, and so keeps sections and components too. It refuses a type for which gfortran has made a finalizer: nothing tells where its allocatable components lie.
 
-What the elemental procedure takes is watched. The program's calls of `free`, `realloc` and `malloc` are redirected, in all threads, and a boundary refuses a variable whose block has ended. One that is at once allocated again, with its size and in its place, lives on. A descriptor in static memory is found by a search, and then decides alone, which also shows a swap.
+What the elemental procedure takes is watched. The program's calls of `free`, `realloc` and `malloc` are redirected, in all threads, and a boundary refuses a variable whose block has ended. One that is at once allocated again, with its size and in its place, lives on. Descriptors in static memory are found by a search, which shows when they exchange their cells. At first any change of one counted, and independent testing found that this refused a module pointer which turns from grid to grid. Two such pointers that exchange their targets are still taken for a swap.
 
 **Cost.** One call for each element of an array that is not allocatable, at `keep` and `release`. A type with only a final procedure is refused too. After its first `keep`, each `malloc` and `free` of a Fortran program looks into a table. A program that deallocates a kept variable before a later loop must now release it, where a rollback used to write into freed memory. Up to eight keeps of heap memory, and ever fewer after those, read all static memory once.
 

@@ -67,25 +67,27 @@ void FixedCells::find_names() {
   const bool is_news = !std::exchange(was_sought_, true) &&
                        std::ranges::none_of(static_descriptors(false), has_cells);
   names_.clear();
-  for (const Descriptor* array : static_descriptors(is_news)) {
-    const std::span dimensions = dimensions_of(*array);
-    if (has_cells(array)) names_.push_back({array, {dimensions.begin(), dimensions.end()}});
+  std::ranges::copy_if(static_descriptors(is_news), std::back_inserter(names_), has_cells);
+  others_.clear();
+  if (names_.empty()) return;
+  for (const Descriptor* array : static_descriptors(false)) {
+    if (array->data != nullptr && !has_cells(array)) others_.emplace_back(array, array->data);
   }
 }
 
+// A pointer may turn to any cells. So only an exchange among the names counts.
 bool FixedCells::has_moved() const {
-  if (names_.empty()) return watch_.is_freed();
-  return std::ranges::none_of(names_, [&](const Name& name) {
-    return name.descriptor->data == data_ &&
-           std::ranges::equal(dimensions_of(*name.descriptor), name.dimensions);
-  });
+  if (watch_.is_freed()) return true;
+  const auto has_cells = [&](const Descriptor* array) { return array->data == data_; };
+  const auto has_anothers = [&](const Descriptor* array) {
+    return std::ranges::any_of(others_, [&](auto& other) { return other.second == array->data; });
+  };
+  return std::ranges::none_of(names_, has_cells) && std::ranges::any_of(names_, has_anothers) &&
+         std::ranges::any_of(others_, [&](auto& other) { return has_cells(other.first); });
 }
 
 bool FixedCells::is_replaced_by(const FixedCells& newer) const {
-  if (!watch_.is_freed()) return false;
-  if (names_.empty()) return type_ == newer.type_;
-  return std::ranges::any_of(
-      names_, [&](const Name& name) { return name.descriptor->data == newer.data_; });
+  return watch_.is_freed() && type_ == newer.type_;
 }
 
 }  // namespace polder::fortran

@@ -2,6 +2,7 @@
 // bring it back once it has moved, so that ends the job at the next boundary.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "fortran/free_watch.hpp"
@@ -22,16 +23,13 @@ class FixedCells {
   bool is_replaced_by(const FixedCells& newer) const;
 
  private:
-  struct Name {
-    const Descriptor* descriptor;
-    std::vector<Descriptor::Dimension> dimensions;
-  };
-
   const std::byte* data_;
   const Element::Type* type_;
   FreeWatch watch_;
   bool was_sought_ = false;
-  std::vector<Name> names_;  // in static memory, as no others can be found
+  // In static memory, as no others can be found. Any of these may be a mere pointer.
+  std::vector<const Descriptor*> names_;
+  std::vector<std::pair<const Descriptor*, const std::byte*>> others_;  // with the cells they had
 };
 
 }  // namespace polder::fortran

@@ -5,6 +5,7 @@ module particles
     integer :: x = 0, mass = 1
   end type
   type(particle), allocatable, target :: old(:), new(:)
+  type(particle), pointer :: chosen(:), former(:)
 end module
 
 program moving
@@ -39,6 +40,7 @@ program moving
   if (what(1:6) == 'strays') call move_alloc(made, moved)
   if (what == 'also as cells') call polder_keep(made(:))
   if (what == 'also as cells') call polder_keep(moved)
+  chosen => cloud
   if (what == 'local') call grow_a_local()
   do phase = 1, 2
     step = polder_loop(5)
@@ -101,6 +103,10 @@ contains
       current => other
       if (mod(step%number, 2_8) == 0) current => cloud
       current%x = current%x + 1
+    case ('pointed at by a module')
+      former => cloud
+      chosen => other
+      chosen%x = chosen%x + former%x
     case ('four dimensions')
       tracers = reshape([tracers, 1], [1, 1, 1, size(tracers) + 1])
     case ('strays grown')

@@ -129,7 +129,8 @@ def test_a_move_that_no_rollback_could_repeat_fails_a_calm_run(moving, what):
 @pytest.mark.parametrize(
     "what",
     ["same size", "same place", "kept again", "released", "swapped between loops", "pointed at"]
-    + ["four dimensions", "strays beside own", "strays come back", "scratch", "also as cells"],
+    + ["four dimensions", "strays beside own", "strays come back", "scratch", "also as cells"]
+    + ["pointed at by a module"],
 )
 def test_a_harmless_move_comes_through_rollbacks(moving, what):
     result = check(moving, what)

@@ -111,3 +111,45 @@ def test_a_name_may_change_between_file_and_folder(lab, launch, first, last):
     (lab.shared / "change").touch()
     finish(job)
     assert (lab.work / "results" / last).read_text() == "2"
+
+
+UNSEEN = "some-deletions-of-results-go-unseen"
+
+
+# Not strict, as an update of the manifest may come between the two.
+@pytest.mark.xfail(strict=False, reason=UNSEEN)
+def test_the_last_bytes_of_an_open_result_are_missed(lab, launch):
+    body = """
+        for step in job.supersteps(4):
+            wait_for({2: "go on"}.get(step.number, ""))
+            if host == "a" and step.number == 0:
+                log = os.open("results/log", os.O_WRONLY | os.O_CREAT)
+            if host == "a" and step.number == 2:
+                os.write(log, b"last")
+                subprocess.run(["rm", "results/log"], env={}, check=True)
+    """
+    job = launch(body)
+    wait_until((lab.work / "results/log").exists, "the first copy")
+    (lab.shared / "go on").touch()
+    assert job.finish().status == 1
+
+
+ON_EACH_HOST = """
+        for step in job.supersteps(2):
+            os.makedirs("results", exist_ok=True)
+            write("x", host)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason=UNSEEN)
+def test_a_result_that_is_deleted_after_a_run_without_collect_is_missed(lab, launch):
+    finish(launch(ON_EACH_HOST, collect=False))
+    (lab.disk("a") / "results/a").unlink()
+    assert launch(ON_EACH_HOST).finish().status == 1
+
+
+def test_a_result_that_is_restored_after_a_run_without_collect_arrives(lab, launch):
+    finish(launch(ON_EACH_HOST, collect=False))
+    lab.run("a", "sh", "-ec", "cp -a results backup; rm -r results; mv backup results")
+    finish(launch(ON_EACH_HOST))
+    assert names_in(lab.work / "results") == ["a", "b", "c"]

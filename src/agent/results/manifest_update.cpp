@@ -25,6 +25,11 @@ bool differs_in_attributes(const FileStamp& one, const FileStamp& other) {
          std::tie(other.mode, other.owner, other.group, other.links);
 }
 
+// The folder may have been restored from a backup.
+bool may_be_or_copy(const FileStamp& file, const FileStamp& original) {
+  return file.size == original.size && file.modified == original.modified;
+}
+
 // Nothing has that name, and no link on its way can have been led elsewhere.
 bool is_deleted(const fs::path& path) {
   if (stamp_of_link(path) || (errno != ENOENT && errno != ENOTDIR)) return false;
@@ -220,7 +225,7 @@ void ManifestUpdate::enter(const ListedFile& file) {
               .rights = file.rights,
               .stamp = file.stamp};
   entry.may_change_unstamped = !is_at_rest(file.stamp.changed) || !make_stores_stamp(path);
-  if (notice && notice->left && !file.stamp.may_have_same_bytes(*notice->left) &&
+  if (notice && notice->left && !may_be_or_copy(file.stamp, *notice->left) &&
       S_ISREG(notice->left->mode) && !(visit && precedes(notice->place, *visit))) {
     if (old) return;
     entry.state = State::kLost;

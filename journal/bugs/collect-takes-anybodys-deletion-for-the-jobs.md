@@ -10,7 +10,10 @@
 launcher fails unless it has those bytes. A write that never reached the manifest counts as lost only once its agent has posted again. Otherwise a crash in a loop that writes
 and renames would leave a draft's name lost. A last round that misses a file has the manifest updated, and runs again.
 
-**Cost.** About ten system calls for each name that a worker removes or renames under `--collect`. A job fails with status 1 if its own static tool deletes a worker's file that
-has not arrived. Still unseen: bytes that are appended through an open file in the 2 s before somebody deletes it, and a deletion after a run without `--collect`.
+The first version failed a calm job whose `gzip` ran with no environment, and one whose agent crashed before it had posted a removal. Now the start of such a tool, or of a static one, excuses the files written before it.
+Removals are posted as promptly as writes, and an update for a lost agent blames nobody.
+
+**Cost.** About ten system calls for each name that a worker removes or renames under `--collect`. Each start of a program reads its header. A job fails with status 1 if its own tool behind `env -i` deletes a worker's file that
+has not arrived. [Some deletions](some-deletions-of-results-go-unseen.md) still go unseen.
 
 **Test.** `test_a_result_that_somebody_else_deletes_is_missed` in `tests/launch/test_deleted_results.py`.

@@ -1,5 +1,7 @@
 # A restarted worker loads an edited module from bytecode or a zip file
 
+**Open** for a zip file. Fixed for bytecode.
+
 **Found by** independent testing of inputs, by a model.
 
 **How it showed.** A module was rebuilt while the job ran, and a worker that started again loaded the new one. Only the check of replays noticed, as "not deterministic". That happened for
@@ -7,8 +9,9 @@ a `.pyc` with no source, for one that is not checked against its source, and for
 
 **Cause.** The agent knew Python code by the ending `.py`, and a zip file only from `PYTHONPATH`.
 
-**Fix.** Those three count as code, and the job goes on with its copy. A zip file counts if its table of contents names a module.
+**Fix.** Such bytecode counts as code, and the job goes on with its copy. To count each zip file that holds a module was tried and undone: it also took a bundle that the job
+had written for code, and served a stale copy of it.
 
-**Cost.** The agent reads five bytes of each cached module outside `site-packages`, and the last MiB of each zip file that is opened.
+**Cost.** The agent reads five bytes of each cached module outside `site-packages`.
 
-**Test.** `test_a_module_that_is_not_loaded_from_its_source_keeps_its_version` in `tests/faults/test_versions.py`.
+**Test.** `test_a_module_that_is_not_loaded_from_its_source_keeps_its_version` in `tests/faults/test_versions.py`. Its case of a zip file is expected to fail.

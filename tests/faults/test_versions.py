@@ -178,7 +178,10 @@ def test_a_worker_that_cannot_be_given_copies_is_refused(model):
     model.expect_refusal("model.py")
 
 
-@pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", "zip"])
+ZIP = pytest.mark.xfail(strict=True, reason="restarted-worker-loads-an-edited-compiled-module")
+
+
+@pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", pytest.param("zip", marks=ZIP)])
 def test_a_module_that_is_not_loaded_from_its_source_keeps_its_version(model, form):
     source = model.folder / ("river.py" if form == "unchecked bytecode" else "source/river.py")
 

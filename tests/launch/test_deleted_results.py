@@ -63,6 +63,7 @@ def test_a_result_that_somebody_else_deletes_is_missed(lab, launch, deleted, is_
         "shutil.rmtree('results')",
         "os.system('rm -r results')",
         "os.rename('results', 'earlier')",
+        "subprocess.run(['gzip', 'results/table'], env={}); os.remove('results/table.gz')",
     ],
 )
 def test_the_job_may_delete_its_own(lab, launch, removal):

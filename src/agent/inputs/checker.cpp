@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/fingerprint.hpp"
+#include "agent/inputs/code/compiled_modules.hpp"
 #include "agent/inputs/code/modules.hpp"
 #include "agent/inputs/files/folder_digests.hpp"
 #include "agent/inputs/files/listings.hpp"
@@ -349,7 +350,7 @@ Answer Checker::read(const std::string& name, const Question& question) {
     } else if (opens && arguments_.contains(name)) {
       note_file(name, Kind::kData, true);
     } else if (opens) {
-      note_if_compiled(name, question);
+      note_if_compiled(name);
     }
   }
   if (is_module(name) && find(name)) process.sees_first(name);
@@ -449,7 +450,7 @@ Answer Checker::write(const std::string& name) {
   if (!is_written(name)) {
     held_.forget(name);
     if (!find(name) && !arguments_.contains(name) && !is_script(name) && !name.ends_with(".so") &&
-        !library && !folder_of(ledger_, name)) {
+        !library && !is_bytecode_without_source(name) && !folder_of(ledger_, name)) {
       return {};
     }
     note(name, {.written = true});

@@ -107,7 +107,7 @@ class Checker {
   void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
   void refuse_if_new(const std::string& module) const;
   std::optional<Answer> note_script(const std::string& name, const Process& process);
-  void note_if_compiled(const std::string& name, const Question& question);
+  void note_if_compiled(const std::string& name);
   void list_code(const std::string& folder);
   void load(const std::string& path, std::optional<std::string> role, const Question& question);
   std::optional<std::string> role_of_library(const input_socket::Request& request) const;

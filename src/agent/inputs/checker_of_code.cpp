@@ -55,11 +55,9 @@ std::optional<Answer> Checker::note_script(const std::string& name, const Proces
 }
 
 // An installed module has no copy of its source, so a change to that is refused anyway.
-void Checker::note_if_compiled(const std::string& name, const Question& question) {
-  if (is_bytecode_without_source(name) || (!is_installed(name) && is_unchecked_bytecode(name)) ||
-      (question.request.place != input_socket::Place::kInObserve && is_zip_with_modules(name))) {
+void Checker::note_if_compiled(const std::string& name) {
+  if (is_bytecode_without_source(name) || (!is_installed(name) && is_unchecked_bytecode(name)))
     note_file(name, Kind::kCode, !is_installed(name));
-  }
 }
 
 void Checker::list_code(const std::string& folder) {

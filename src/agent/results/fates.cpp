@@ -33,9 +33,11 @@ bool Fates::has_removed(std::string_view path, const Deed& write) const {
   return false;
 }
 
-void Fates::forget_old_removals() {
+void Fates::forget_old_removals(const std::string& collected) {
   const FileTime oldest = FileTime::clock::now() - kRemovalsKept;
-  std::erase_if(removals, [&](const auto& removal) { return removal.second.heard < oldest; });
+  std::erase_if(removals, [&](const auto& removal) {
+    return removal.first != collected && removal.second.heard < oldest;
+  });
 }
 
 }  // namespace polder::results

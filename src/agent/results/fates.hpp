@@ -29,8 +29,9 @@ struct Fates {
 
   // Whether a removal may have come after that write.
   bool has_removed(std::string_view path, const Deed& write) const;
-  // A removal is kept only for the writes whose notices are still on their way.
-  void forget_old_removals();
+  // A removal is kept only for the writes whose notices are still on their way. That of the
+  // collected folder stays, as it may stand for a tool that is still at work.
+  void forget_old_removals(const std::string& collected);
 
   bool empty() const { return writes.empty() && removals.empty(); }
   POLDER_FIELDS(writes, removals)

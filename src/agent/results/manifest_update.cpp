@@ -285,12 +285,20 @@ void ManifestUpdate::enter(const Listing& listing) {
   manifest_.unreadable = std::move(unreadable_);
 }
 
+// A relay is updating in its stead, and its last notices may be lost.
+bool ManifestUpdate::has_lost_an_agent() const {
+  return heard_.stays.empty() && std::ranges::any_of(manifest_.stays, [&](const auto& one) {
+           return one.second.second.run == manifest_.run && !one.second.second.is_over;
+         });
+}
+
 // A tool that writes unheard also removes unheard. The notice of a removal may come late.
 void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fates& fates) {
   if (entry.state == State::kLost && entry.place.run != manifest_.run) return;
   if (fates.has_removed(path.native(), {entry.place})) return change_state(entry, State::kRemoved);
   if (entry.state == State::kLost) return;
-  if (entry.place.steps.empty() || !is_deleted(path)) return change_state(entry, State::kRemoved);
+  if (entry.place.steps.empty() || has_lost_an_agent() || !is_deleted(path))
+    return change_state(entry, State::kRemoved);
   change_state(entry, State::kLost);
   if (!entry.is_sealed || entry.place.is_open_ended) entry.digest = {};  // it may have grown
 }
@@ -330,7 +338,7 @@ void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top,
     if (entry.state != State::kRemoved && !names.contains(name) && !was_unreadable(name))
       enter_absence(entry, top / name, fates);
   }
-  fates.forget_old_removals();
+  fates.forget_old_removals(top);
 }
 
 }  // namespace polder::results

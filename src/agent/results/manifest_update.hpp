@@ -40,6 +40,7 @@ class ManifestUpdate {
   const Notice* notice_for(const ListedFile& file) const;
   std::optional<Place> visit_of(const ListedFile& file, const Entry* old,
                                 const Notice* notice) const;
+  bool has_lost_an_agent() const;
   bool is_anothers(const ListedFile& file);
   bool is_input(const ListedFile& file) const;
   bool is_older_than_the_job(const FileStamp& stamp) const;

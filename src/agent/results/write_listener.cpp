@@ -238,7 +238,7 @@ Batch WriteListener::take() {
 
 bool WriteListener::has_notices() const {
   const std::scoped_lock lock(mutex_);
-  return !heard_.notices.empty();
+  return !heard_.notices.empty() || !heard_.fates.empty();
 }
 
 }  // namespace polder::results

@@ -1,5 +1,6 @@
 #include "os/ipc/write_notice.hpp"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -85,6 +86,35 @@ void tell_by_name(int folder, const char* path, void (*tell)(int file)) {
   errno = error;
 }
 
+const char* collected_folder() {
+  const char* const folder = std::getenv(kCollectsVariable);
+  return folder != nullptr && folder[0] != '\0' ? folder : nullptr;
+}
+
+bool has_variable(char* const* environment, const char* name) {
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    if (std::strncmp(*environment, name, std::strlen(name)) == 0) return true;
+  }
+  return false;
+}
+
+bool is_static(const char* program) {
+  const int file = open_unheard(AT_FDCWD, program, O_RDONLY | O_NONBLOCK);
+  if (file < 0) return false;
+  const auto read = [&](auto& part, std::uint64_t offset) {
+    return ::syscall(SYS_pread64, file, &part, sizeof part, offset) == sizeof part;
+  };
+  Elf64_Ehdr head{};
+  bool has_no_loader = read(head, 0) && std::memcmp(head.e_ident, ELFMAG, SELFMAG) == 0;
+  for (std::uint64_t at = 0; has_no_loader && at < head.e_phnum; ++at) {
+    Elf64_Phdr segment{};
+    has_no_loader =
+        !read(segment, head.e_phoff + at * sizeof segment) || segment.p_type != PT_INTERP;
+  }
+  ::close(file);
+  return has_no_loader;
+}
+
 bool has_listener() {
   return ::syscall(SYS_faccessat, AT_FDCWD, std::getenv(kPipeVariable), F_OK) == 0;
 }
@@ -118,9 +148,21 @@ void tell_of_folder(int folder, const char* path) {
 void tell_of_copy(int file) { tell_agent(Header::Kind::kCopy, file); }
 
 void tell_of_removal(int folder, const char* path) {
-  const char* const collected = std::getenv(kCollectsVariable);
-  if (collected == nullptr || collected[0] == '\0') return;
+  if (collected_folder() == nullptr) return;
   tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
+}
+
+void tell_of_program(const char* path, char* const* environment) {
+  if (collected_folder() == nullptr) return;
+  const int error = errno;
+  if (!has_variable(environment, kPipeVariable) || !has_variable(environment, "LD_PRELOAD=") ||
+      is_static(path)) {
+    if (const int folder = open_unheard(AT_FDCWD, collected_folder(), O_PATH); folder >= 0) {
+      tell_agent(Header::Kind::kRemoval, folder);
+      ::close(folder);
+    }
+  }
+  errno = error;
 }
 
 void map_own_page() {

@@ -10,12 +10,14 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 
 namespace {
 
 using polder::preload::refuses_child;
+using polder::write_notice::tell_of_program;
 
 // The child of a fork may not call dlsym().
 const auto next_execvpe = POLDER_NEXT(execvpe);
@@ -67,6 +69,7 @@ FILE* popen(const char* command, const char* mode) {
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
+  tell_of_program(path, environment);
   return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
 }
 
@@ -74,12 +77,14 @@ int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_
                  const posix_spawnattr_t* attributes, char* const* words,
                  char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
+  tell_of_program(name, environment);
   return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
 }
 
 // Not through POLDER_NEXT: the child of a fork may not call dlsym().
 int execve(const char* path, char* const* words, char* const* environment) noexcept {
   if (refuses_program()) ::_exit(0);
+  tell_of_program(path, environment);
   return static_cast<int>(::syscall(SYS_execve, path, words, environment));
 }
 
@@ -88,6 +93,7 @@ int execv(const char* path, char* const* words) noexcept { return execve(path, w
 int execveat(int folder, const char* path, char* const* words, char* const* environment,
              int flags) noexcept {
   if (refuses_program()) ::_exit(0);
+  tell_of_program(path, environment);
   return static_cast<int>(::syscall(SYS_execveat, folder, path, words, environment, flags));
 }
 
@@ -97,6 +103,7 @@ int fexecve(int file, char* const* words, char* const* environment) noexcept {
 
 int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
   if (refuses_program()) ::_exit(0);
+  tell_of_program(name, environment);
   return next_execvpe(name, words, environment);
 }
 

@@ -1,6 +1,7 @@
 """Results, and the books of `--collect`, that are deleted on a host before they have been sent."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -64,9 +65,14 @@ def test_a_result_that_somebody_else_deletes_is_missed(lab, launch, deleted, is_
         "os.system('rm -r results')",
         "os.rename('results', 'earlier')",
         "subprocess.run(['gzip', 'results/table'], env={}); os.remove('results/table.gz')",
+        "os.system(SHARED + '/static-rm results/table')",
     ],
 )
 def test_the_job_may_delete_its_own(lab, launch, removal):
+    if "static" in removal:
+        source = "#include <unistd.h>\nint main(int n, char** words) { return unlink(words[1]); }"
+        command = ["cc", "-static", "-xc", "-", "-o", lab.shared / "static-rm"]
+        subprocess.run(command, input=source, text=True, check=True)
     job = start_writing(lab, launch, f"{removal}; os.makedirs('results', exist_ok=True)")
     wait_for_entry(lab, "a", b"table")
     (lab.shared / "finish").touch()

@@ -2,6 +2,7 @@
 // made of.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -20,7 +21,8 @@ void keep_in_saves(Worker& worker, std::function<std::string()> fill);
 
 struct FlushedFiles {
   std::set<int> flushed;  // a restart puts them back at their saved places
-  std::set<int> packed;   // a compressor writes to them, whose state no save holds
+  // A compressor writes to them, whose state no save holds. With the bytes that it has taken.
+  std::map<int, std::uint64_t> packed;
 };
 
 // For a language whose files have buffers of their own. Of the descriptors that it is given,

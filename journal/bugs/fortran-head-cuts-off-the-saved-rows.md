@@ -8,7 +8,7 @@ So were those of a unit that a superstep opens, of one with stream access, and o
 **Cause.** The opening does not empty the file, so the way back got no shadow, and gfortran cut the file off behind the head. Saves held no place for the other three.
 
 **Fix.** The way back edits a shadow if supersteps have written the file (`Judge::keeps_from_edit`). A file that is too large for one is not shortened.
-Saves hold the places of stream units, and of descriptors that never seek. A restart connects a numbered unit again.
+Saves hold the places of stream units, and of descriptors that never seek. A restart connects a unit to its default file again. One that the program had opened in a superstep, and does not open again, fails the job by name.
 Databases are left out, since a shadow would part them from their locks. So are files that were only read, since Fortran opens its inputs in the same way.
 
 **Cost.** A restart copies each such file of up to 64 MiB.

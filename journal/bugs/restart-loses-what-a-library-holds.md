@@ -9,7 +9,7 @@ A stream that the program opens on first use is opened again, which empties its 
 
 **Cause.** The library's state is in memory that no save holds. The way back builds the state of an empty file.
 
-**Attempt.** A save lists such files, by their first bytes, their names or their Python class, and a restart refuses them. Lock files, logs and databases do not count.
+**Attempt.** A save lists such files, by their first bytes, their names or their Python class, and a restart refuses them. Lock files, logs and databases do not count, nor does a compressed file of Python's that no superstep has written.
 It also refuses a sound job that creates a dataset before its loop and writes it only afterwards, as the two look alike. `--accept-incomplete-save` lets that go on.
 A file that the way back opens as it is passes, since it is right if the program syncs it. If not, records are still lost in silence. So are those of a library that is not on the list.
 

@@ -2,6 +2,8 @@
 
 #include <pybind11/pybind11.h>
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "polder/error.hpp"
@@ -36,16 +38,31 @@ int descriptor_of(py::object file, const py::module_& io) try {
 }
 
 // The standard library's compressed files have a class in common.
-int descriptor_beneath(const py::object& file) try {
+bool is_packer(const py::object& file) {
   const py::dict modules = py::module_::import("sys").attr("modules");
-  for (const char* name : {"_compression", "compression._common._streams"}) {
-    if (modules.contains(name) && is_a(file, modules[name].attr("BaseStream")) &&
-        file.attr("writable")().cast<bool>())
-      return file.attr("fileno")().cast<int>();
+  return std::ranges::any_of(
+      std::array{"_compression", "compression._common._streams"}, [&](const char* name) {
+        return modules.contains(name) && is_a(file, modules[name].attr("BaseStream"));
+      });
+}
+
+// A text file first hands on what it holds, but without the flush that would change the bytes.
+void note_if_packed(const py::object& object, const py::module_& io,
+                    core::FlushedFiles& files) try {
+  const bool is_text = is_a(object, io.attr("TextIOWrapper"));
+  const py::object file = is_text ? object.attr("buffer") : object;
+  if (!is_packer(file) || !file.attr("writable")().cast<bool>()) return;
+  std::uint64_t& taken = files.packed[file.attr("fileno")().cast<int>()];
+  if (is_text) {
+    py::setattr(file, "flush", py::type::of(py::none()));  // a call of it does nothing
+    const py::object flushed =
+        py::reinterpret_steal<py::object>(PyObject_CallMethod(object.ptr(), "flush", nullptr));
+    PyErr_Clear();  // the program's own write will find that too
+    py::delattr(file, "flush");
   }
-  return -1;
+  taken = std::max(taken, file.attr("tell")().cast<std::uint64_t>());
 } catch (const py::error_already_set&) {
-  return -1;  // it is closed, or writes to memory
+  return;  // it is closed, or writes to memory
 }
 
 }  // namespace
@@ -58,7 +75,7 @@ core::FlushedFiles flush_files(const std::set<int>& descriptors) {
     const py::module_ io = py::module_::import("_io");
     for (const py::object& object : instances_of(io.attr("_IOBase"))) {
       const int descriptor = descriptor_of(object, io);
-      if (descriptor < 0) files.packed.insert(descriptor_beneath(object));
+      if (descriptor < 0) note_if_packed(object, io, files);
       if (!descriptors.contains(descriptor)) continue;
       try {
         object.attr("flush")();

@@ -342,11 +342,11 @@ def logs_with_its_mates(out: Path, now: Moment, rank: int) -> None:
 
 @habit
 def holds_its_logs(out: Path, now: Moment, rank: int) -> None:
-    for name, buffering in (f"lines-{rank}", 1), (f"blocks-{rank}", 16), ("of-all", 1):
+    for name, buffering in (f"lines-{rank}", 1), (f"blocks-{rank}", 16):
         if now == "before":
-            streams[out / name / str(rank)] = (out / name).open("a", buffering)
-        log = streams[out / name / str(rank)]
-        print(*(["the same line"] if name == "of-all" else [now, "." * 3000]), file=log)
+            streams[out / name] = (out / name).open("a", buffering)
+        log = streams[out / name]
+        print(now, "." * 3000, file=log)
         if name.startswith("lines"):
             print(log.tell(), file=log)
         if now == "after":
@@ -407,6 +407,12 @@ def empties_its_open_log(out: Path, now: Moment, rank: int) -> None:
         streams[out].truncate(0)
     if rank == 3:
         print(now, file=streams[out])
+
+
+@habit
+def gives_a_new_table_a_head(out: Path, now: Moment, rank: int) -> None:
+    if now in (5, 6, 7, "late", "after") and rank == 3:
+        append(out / "table", now if (out / "table").exists() else f"head\n{now}")
 
 
 def act(names: Iterable[str], out: Path, now: Moment, rank: int) -> None:

@@ -148,7 +148,7 @@ def test_all_ranks_may_send_their_standard_output_to_one_file(trial, redirection
 @pytest.mark.parametrize(
     "language, way",
     [
-        *(("fortran", way) for way in "replace unknown stream append reopened late".split()),
+        *(("fortran", way) for way in "replace unknown stream append reopened".split()),
         *(("c++", way) for way in "plain moved thread append".split()),
     ],
 )
@@ -168,7 +168,31 @@ def test_open_streams_go_on_from_a_save(start_job, tmp_path, monkeypatch, langua
     assert [(tmp_path / f"series-{rank}").read_text() for rank in range(3)] == ["012345"] * 3
     for rank in range(3):
         assert (tmp_path / f"rows-{rank}").read_text() == "head\n0\n1\n2\n3\n4\n5\n"
-    assert not (tmp_path / "fort.20").exists()
+    if language == "fortran":
+        assert (tmp_path / "fort.30").read_text().split() == list("012345")
+        assert (tmp_path / "bytes-0").read_text() == "012345"
+        assert (tmp_path / "lines-0").read_text() == "0\n1\n"
+
+
+@pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build of the library")
+@pytest.mark.parametrize("way, status", [("first-use", 0), ("late", 1)])
+def test_a_unit_that_a_superstep_has_opened_loses_no_row(
+    start_job, tmp_path, monkeypatch, way, status
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "rain").write_text("".join(f"{hour}\n" for hour in range(20)))
+    words = (
+        "--shape 3 --local 3 --save-every job=4",
+        build(tmp_path, "tests/faults/recorder.f90"),
+        way,
+    )
+    first = start_job(*words)
+    first.wait_for(lambda now: now["saved"] == 4)
+    first.kill()
+    (tmp_path / "go").touch()
+    result = start_job(*words, directory=first.directory).finish()
+    assert result.status == status and ("fort.20 anew" in result.stderr) == bool(status), result
+    assert set("0123" if status else "012345") <= set((tmp_path / "rows-0").read_text())
 
 
 def test_a_save_leaves_the_buffer_of_a_stream_alone(start_job, tmp_path, monkeypatch):

@@ -320,11 +320,11 @@ def test_a_draft_that_a_crash_has_left_is_written_and_renamed_on_the_way_back(
     start_job, tmp_path, folder
 ):
     body = """
-        for epoch in job.supersteps(3):
+        for epoch in job.supersteps(4):
             if job.rank == 0:
                 with open("draft", "w") as _draft:
                     _draft.write(str(epoch.number))
-                    if epoch.number == 2:
+                    if epoch.number == 3:
                         gate("go")
                 os.rename("draft", "published")
             for step in epoch.pod.supersteps(4):
@@ -332,18 +332,18 @@ def test_a_draft_that_a_crash_has_left_is_written_and_renamed_on_the_way_back(
     """
     command = script(tmp_path, PRELUDE + textwrap.dedent(body))
     words = (
-        "--shape 2x3 --local 6 --dead-after 20 --save-every job=1000 --save-every pod=6",
+        "--shape 2x3 --local 6 --dead-after 20 --save-every job=1000 --save-every pod=7",
         *command,
     )
     folder.job = start_job(*words, env=PYTHON_ENV, directory=tmp_path / "job")
     folder.await_gate("go", ranks=1)
     folder.job.wait_for(
-        lambda now: now["pods"][0]["protected"] and (now["pods"][0]["saved"] or 0) >= 6
+        lambda now: now["pods"][0]["protected"] and (now["pods"][0]["saved"] or 0) >= 7
     )
     folder.job.crash_in_pod(0)
     folder.await_gate("go", ranks=2)
     folder.open("go")
-    assert folder.finish() == {"published": "2"}
+    assert folder.finish() == {"published": "3"}
 
 
 def test_a_machine_that_wakes_after_its_eviction_overwrites_no_file(start_job, tmp_path, folder):

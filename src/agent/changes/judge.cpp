@@ -384,6 +384,10 @@ bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t numbe
     return kind == Kind::kEdit && (is_made_again(author, note.last_edit) || is_of_sqlite(name));
   };
   const auto holds = [&](const Author& author, const Note& note) {
+    // The first opening may have written a head, which the program leaves out now that it is there.
+    if (note.least_size_found == 0 && note.first.stretch == moment_.stretch &&
+        !notebook_.has_ended(author, moment_.stretch) && is_own_log(name))
+      return false;
     return note.holder == Holder::kNobody && note.first.stretch <= moment_.stretch &&
            note.last_append >= Append{moment_.stretch, number} &&
            is_trusted(author, notes, note.last_append.size_left, size);
@@ -406,7 +410,7 @@ std::optional<std::uint64_t> Judge::size_found(const std::string& name) const {
   return std::nullopt;
 }
 
-Tally Judge::tally_at_start(const std::string& name) const {
+std::uint64_t Judge::tally_at_start(const std::string& name) const {
   for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
     for (const auto& [save, tally] : std::views::reverse(note.tallies_at_saves)) {
       if (author.rank == worker_.rank && save.second <= worker_.start.stretch) return tally;
@@ -415,14 +419,11 @@ Tally Judge::tally_at_start(const std::string& name) const {
   return {};
 }
 
-Tally Judge::tally_held(const std::string& name, std::uint64_t size) const {
-  const Notes& notes = notebook_.notes_on(name);
-  for (const auto& [author, note] : std::views::reverse(notes)) {
-    const Streamed& last = note.streamed;
-    if (author.rank != worker_.rank || last.number == 0) continue;
-    const bool holds = last.rank_count == run_.shape.rank_count() &&
-                       is_trusted(author, notes, last.size_left, size);
-    return holds ? last.tally : Tally();
+// A rank that returns to a host's own disk finds old notes there.
+Streamed Judge::streamed_since_start(const std::string& name) const {
+  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
+    if (author.rank == worker_.rank && note.streamed.number != 0)
+      return note.streamed.stretch >= worker_.start.stretch ? note.streamed : Streamed();
   }
   return {};
 }

@@ -70,10 +70,9 @@ class Judge {
   bool is_own_log(const std::string& name) const;
   std::optional<std::uint64_t> size_found(const std::string& name) const;
 
-  // What this rank had appended by `start`, and what a log of this size is known to hold of that
-  // and of later appends.
-  Tally tally_at_start(const std::string& name) const;
-  Tally tally_held(const std::string& name, std::uint64_t size) const;
+  // How many bytes this rank had appended by `start`, and where its last ones since then are.
+  std::uint64_t tally_at_start(const std::string& name) const;
+  Streamed streamed_since_start(const std::string& name) const;
 
   // Whether the file loses bytes by a change that is made again, or by a later one of another pod.
   bool is_emptied_again(const std::string& name) const;

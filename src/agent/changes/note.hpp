@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "model/shape.hpp"
-#include "os/ipc/tally.hpp"
 
 namespace polder::changes {
 
@@ -50,16 +49,15 @@ struct Append {
   POLDER_FIELDS(stretch, number, size_left)
 };
 
-using input_socket::Tally;
-
-// All that a rank's execution has been heard to append to a file, or has found appended.
+// The last bytes that a rank has been heard to append to a file, as far as no others came between.
 struct Streamed {
   ViewNumber view{};
   std::uint64_t number = 0;  // of this note, from 1 in each view
-  Tally tally;
-  std::uint64_t size_left = 0;
-  std::uint64_t rank_count = 0;
-  POLDER_FIELDS(view, number, tally, size_left, rank_count)
+  Stretch stretch = 0;
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  std::uint64_t tally = 0;  // of all that it has appended since the job began
+  POLDER_FIELDS(view, number, stretch, begin, end, tally)
 };
 
 struct Note {
@@ -76,7 +74,7 @@ struct Note {
   std::optional<std::uint64_t> least_size_found;
   std::map<Stretch, std::uint64_t> sizes_found;  // by the first opening after each save
   Streamed streamed;
-  std::map<std::pair<ViewNumber, Stretch>, Tally> tallies_at_saves;
+  std::map<std::pair<ViewNumber, Stretch>, std::uint64_t> tallies_at_saves;
   Holder holder{};
   bool was_emptied_on_way_back = false;
   bool is_database = false;  // it stayed open with a lock, or mapped to be read

@@ -14,6 +14,9 @@ namespace polder::changes {
 
 namespace fs = std::filesystem;
 
+constexpr int kRunTimeForEachReadingTime = 10;
+constexpr std::chrono::milliseconds kLongestReadingGap{5};
+
 Overwrites::Overwrites(fs::path folder, const Shape& shape, Rank rank, ViewNumber view)
     : folder_(std::move(folder)),
       shape_(shape),
@@ -52,23 +55,42 @@ void Overwrites::read_news(const fs::path& list, const Moment& now) {
   for (std::size_t number = count; number-- > known;) {
     Write write = write_at(number);
     if (!precedes(shape_, rank_, now, rank, write.moment)) break;
+    cover(write.range);
     later_.push_back(std::move(write));
   }
   records_read_[list] = count;
 }
 
-std::optional<ByteRange> Overwrites::first_later(ByteRange range, const Moment& now) {
-  std::erase_if(later_, [&](const Write& write) {
-    return !precedes(shape_, rank_, now, write.rank, write.moment);
-  });
-  for (const fs::path& list : list_directory(folder_)) read_news(list, now);
-  std::optional<ByteRange> first;
-  for (const Write& write : later_) {
-    const ByteRange part{std::max(range.begin, write.range.begin),
-                         std::min(range.end, write.range.end)};
-    if (part.begin < part.end && (!first || part.begin < first->begin)) first = part;
+void Overwrites::cover(ByteRange range) {
+  for (auto after = covered_.upper_bound(range.end); after != covered_.begin();) {
+    const auto touched = std::prev(after);
+    if (touched->second < range.begin) break;
+    range = {std::min(range.begin, touched->first), std::max(range.end, touched->second)};
+    covered_.erase(touched);
   }
-  return first;
+  covered_[range.begin] = range.end;
+}
+
+std::optional<ByteRange> Overwrites::first_later(ByteRange range, const Moment& now) {
+  const std::vector shared(now.boundaries.begin(), now.boundaries.end() - 1);
+  const bool has_moved = std::exchange(later_than_, shared) != shared;
+  if (has_moved) {
+    std::erase_if(later_, [&](const Write& write) {
+      return !precedes(shape_, rank_, now, write.rank, write.moment);
+    });
+    covered_.clear();
+    for (const Write& write : later_) cover(write.range);
+  }
+  if (const Time began = Time::clock::now(); has_moved || began >= next_reading_) {
+    for (const fs::path& list : list_directory(folder_)) read_news(list, now);
+    const Duration taken = Time::clock::now() - began;
+    next_reading_ =
+        began + std::min<Duration>(kRunTimeForEachReadingTime * taken, taken + kLongestReadingGap);
+  }
+  auto first = covered_.upper_bound(range.begin);
+  if (first != covered_.begin() && std::prev(first)->second > range.begin) --first;
+  if (first == covered_.end() || first->first >= range.end) return std::nullopt;
+  return ByteRange{std::max(range.begin, first->first), std::min(range.end, first->second)};
 }
 
 }  // namespace polder::changes

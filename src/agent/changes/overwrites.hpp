@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "agent/changes/note.hpp"
+#include "protocol/timer.hpp"
 
 namespace polder::changes {
 
@@ -30,6 +31,7 @@ class Overwrites {
     Moment moment;
   };
 
+  void cover(ByteRange range);
   void read_news(const std::filesystem::path& list, const Moment& now);
 
   std::filesystem::path folder_;
@@ -39,7 +41,10 @@ class Overwrites {
   std::size_t own_bytes_ = 0;
   std::vector<std::uint64_t> last_record_;
   std::map<std::filesystem::path, std::size_t> records_read_;
+  Time next_reading_;
   std::vector<Write> later_;
+  std::vector<std::uint64_t> later_than_;           // the boundaries that pods share
+  std::map<std::uint64_t, std::uint64_t> covered_;  // by those writes: ends by beginnings
 };
 
 }  // namespace polder::changes

@@ -547,7 +547,8 @@ std::string WorkerChanges::change(const Change& change, int flags, pid_t process
   if (stamp && !stamp->is_file() && !stamp->is_folder() && !S_ISLNK(stamp->mode)) return {};
   const bool is_too_large = change.kind == Kind::kEdit && !has_fresh_shadow(name) && stamp &&
                             stamp->size > kLargestShadowCopyBytes;
-  if (change.kind == Kind::kReplace && stamp && lost_streams_.contains(name))
+  if (const auto lost = lost_streams_.find(name);
+      lost != lost_streams_.end() && (stamp ? change.kind == Kind::kReplace : lost->second))
     refuse_new_beginning(name);
   if (change.kind != Kind::kEdit) lost_streams_.erase(name);
   const bool can_read = (flags & O_ACCMODE) == O_RDWR;
@@ -812,7 +813,9 @@ bool WorkerChanges::sync(pid_t worker) {
   }
   sized_.clear();
   for (auto& [name, log] : logs_) {
-    if (!log.is_saved) note_log(name, log, true);
+    if (!std::exchange(log.is_saved, true))
+      add_to_note(name,
+                  {.tallies_at_saves = {{{execution_.view, execution_.now.stretch}, log.tally}}});
   }
   context_.sync_notebooks();
   return holds_a_file;

@@ -66,8 +66,9 @@ class WorkerChanges {
 
   // What has been heard to go through descriptors that append, since the job began.
   struct Log {
-    Tally tally;
-    Tally goal;  // the file holds that much from an earlier execution
+    std::uint64_t tally = 0;
+    Streamed last;               // of an earlier execution, if it is ahead of that
+    std::uint64_t left_out = 0;  // just before `tally`
     std::uint64_t notes = 0;
     bool is_saved = true;
   };
@@ -93,7 +94,8 @@ class WorkerChanges {
 
   std::string answer_on_write(const input_socket::Question& question);
   Log& log_of(const std::string& name);
-  void note_log(const std::string& name, Log& log, bool is_save);
+  bool leaves_out(const std::string& name, Log& log, input_socket::Part bytes);
+  void note_append(const std::string& name, Log& log, ByteRange range);
   [[noreturn]] static void refuse_new_beginning(const std::string& name);
   bool may_cut(const std::string& name);
   std::optional<ByteRange> bytes_to_keep(const std::string& name, ByteRange range, bool overwrites);

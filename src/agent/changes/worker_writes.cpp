@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
+#include <fstream>
 
 #include "agent/changes/worker_changes.hpp"
 #include "model/errors.hpp"
@@ -13,12 +13,13 @@ namespace {
 
 using input_socket::Act;
 
-Tally tally_in(const input_socket::Question& question) {
-  return std::bit_cast<Tally>(std::array{question.parts.at(0), question.parts.at(1)});
-}
-
-std::string text_of(const Tally& tally) {
-  return fmt::format("{} {} {} {} ", tally.bytes, tally.lines, tally.tail_bytes, tally.is_binary);
+// Fewer if the file has fewer.
+std::string bytes_in(const std::string& file, ByteRange range) {
+  std::string bytes(range.end - range.begin, '\0');
+  std::ifstream stream(file, std::ios::binary);
+  stream.seekg(static_cast<std::streamoff>(range.begin)).read(bytes.data(), std::ssize(bytes));
+  bytes.resize(stream.gcount());
+  return bytes;
 }
 
 }  // namespace
@@ -39,56 +40,75 @@ std::string WorkerChanges::answer_on_write(const input_socket::Question& questio
     const auto kept = bytes_to_keep(name, range, request.flags == input_socket::kOverwrites);
     return kept ? fmt::format("{} {}", kept->begin, kept->end) : "";
   }
-  if (execution_.is_on_way_back) return text_of({});
+  if (execution_.is_on_way_back) return "0";
 
   Log& log = log_of(name);
   if (request.act == Act::kHasAppended) {
-    log.tally.add(tally_in(question));
+    const ByteRange range{question.parts.at(0).number, question.parts.at(0).digest};
+    if (is_shadow) {
+      log.last = {};
+    } else {
+      note_append(name, log, range);
+    }
+    log.tally += range.end - range.begin;
+    log.left_out = 0;
     log.is_saved = false;
-    if (!is_shadow) note_log(name, log, false);
     return {};
   }
-  if (execution_.has_observed || (request.flags == input_socket::kAfterUnheard && !is_shadow))
-    log.goal = {};
-  if (log.tally.is_short_of(log.goal) && judge_of(name).is_emptied_again(name)) log.goal = {};
-  if (!log.tally.is_short_of(log.goal)) return {};
-  if (is_shadow) return text_of({});
-  std::string answer = text_of(log.tally) + text_of(log.goal);
-  log.tally.add(tally_in(question));
-  log.is_saved = false;
-  if (!log.tally.is_short_of(log.goal)) log.tally = log.goal;
-  return answer;
+  if (is_shadow || log.tally >= log.last.tally) return {};
+  if (question.parts.empty()) return std::to_string(log.last.tally - log.tally);
+  return leaves_out(name, log, question.parts.front()) ? input_socket::kDone : "";
+}
+
+// Only what this rank has appended before, as the same bytes, and with nothing after them.
+bool WorkerChanges::leaves_out(const std::string& name, Log& log, input_socket::Part bytes) {
+  const Streamed& last = log.last;
+  const std::uint64_t ahead = last.tally - log.tally;
+  const bool is_at_the_end = ahead <= last.end - last.begin && bytes.number <= ahead &&
+                             fresh_stamp_of(name).value_or(FileStamp()).size == last.end;
+  const std::uint64_t at = last.end - ahead;
+  if (is_at_the_end &&
+      input_socket::digest_of_append(bytes_in(name, {at, at + bytes.number})) == bytes.digest) {
+    log.tally += bytes.number;
+    log.left_out += bytes.number;
+    log.is_saved = false;
+    return true;
+  }
+  // What follows would lack the beginning of its line or its record.
+  const std::string begun = is_at_the_end ? bytes_in(name, {at - log.left_out, at}) : "";
+  if (!begun.empty() && (!begun.ends_with('\n') || begun.find('\0') != begun.npos))
+    checked((std::ofstream(name, std::ios::app) << begun).flush() ? 0 : -1, "cannot write " + name);
+  log.last = {};
+  return false;
+}
+
+void WorkerChanges::note_append(const std::string& name, Log& log, ByteRange range) {
+  const bool goes_on = range.begin == log.last.end && log.tally == log.last.tally;
+  log.last = {execution_.view,
+              ++log.notes,
+              execution_.now.stretch,
+              goes_on ? log.last.begin : range.begin,
+              range.end,
+              log.tally + range.end - range.begin};
+  add_to_note(name, {.streamed = log.last});
 }
 
 void WorkerChanges::refuse_new_beginning(const std::string& name) {
   throw UsageError(fmt::format(
-      "a superstep had opened {}, and later ones had written on to it. After a restart the "
-      "program begins it anew, which would lose those bytes. Make the program open it before the "
-      "loop, or append to it unless it is new, and resume with --accept-changed-program",
+      "a superstep had opened a stream that was still in use at the save. After a restart the "
+      "program begins {} anew, which would lose or misplace rows. Make the program open the "
+      "stream before the loop, or to append, and resume with --accept-changed-program",
       name));
 }
 
-// The size first, as the note of whoever has added to it comes before that.
 WorkerChanges::Log& WorkerChanges::log_of(const std::string& name) {
   const auto [at, is_new] = logs_.try_emplace(name);
   if (is_new && has_started_again()) {
-    const std::uint64_t size = fresh_stamp_of(name).value_or(FileStamp()).size;
-    context_.notebook_for(name).refresh();
+    take_up(context_.notebook_for(name));
     at->second.tally = judge_of(name).tally_at_start(name);
-    at->second.goal = judge_of(name).tally_held(name, size);
+    at->second.last = judge_of(name).streamed_since_start(name);
   }
   return at->second;
-}
-
-void WorkerChanges::note_log(const std::string& name, Log& log, bool is_save) {
-  if (execution_.has_observed) log.goal = {};
-  log.is_saved = is_save;
-  Note note;
-  note.streamed = {execution_.view, ++log.notes,
-                   log.tally.is_short_of(log.goal) ? log.goal : log.tally,
-                   stamp_of(name).value_or(FileStamp()).size, context_.run.shape.rank_count()};
-  if (is_save) note.tallies_at_saves[{execution_.view, execution_.now.stretch}] = log.tally;
-  add_to_note(name, std::move(note));
 }
 
 bool WorkerChanges::may_cut(const std::string& name) {

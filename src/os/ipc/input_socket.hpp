@@ -11,6 +11,7 @@
 #include <climits>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 namespace polder::input_socket {
 
@@ -77,8 +78,6 @@ using Path = std::array<char, PATH_MAX>;
 inline constexpr int kReading = O_RDONLY | O_SYNC | O_EXCL;
 inline constexpr int kPlugIn = O_RDONLY | O_NOCTTY;
 inline constexpr int kMapping = O_RDONLY | O_ASYNC;
-inline constexpr int kAfterUnheard =
-    O_RDONLY | O_DSYNC;  // of kWillAppend: such a write came between
 inline constexpr int kOverwrites = O_RDONLY | O_DIRECT;  // of kWillWrite
 
 // The parts follow it, in the same datagram. Raise kChannelVersion with any change, or a worker of
@@ -117,6 +116,15 @@ struct Part {
   std::uint64_t number = 0;
   std::uint64_t digest = 0;
 };
+// For kWillAppend. It goes on from `digest`, so the bytes may come in any pieces.
+inline std::uint64_t digest_of_append(std::string_view bytes, std::uint64_t digest = 0) {
+  for (const unsigned char byte : bytes) {
+    digest = (digest + byte + 1) * 0x9e3779b97f4a7c15;
+    digest ^= digest >> 32;
+  }
+  return digest;
+}
+
 inline constexpr std::size_t kMostParts = 2048;
 // A sole part of one of these numbers tells what an MPI program has read: see
 // agent/inputs/versions.hpp.

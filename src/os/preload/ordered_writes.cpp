@@ -4,13 +4,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <bit>
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
 
 #include "os/ipc/input_socket.hpp"
-#include "os/ipc/tally.hpp"
 #include "os/preload/next.hpp"
 
 // The C library's other names for them. The child of a fork may not call dlsym().
@@ -24,7 +23,6 @@ namespace {
 using input_socket::Act;
 using input_socket::Part;
 using input_socket::Path;
-using input_socket::Tally;
 
 struct Opened {
   std::atomic<pid_t> process;  // the child of a vfork shares this memory
@@ -36,7 +34,7 @@ struct Opened {
   std::atomic<bool> has_sought;
   std::atomic<std::uint32_t> opened_in;  // these two count moves
   std::atomic<std::uint32_t> cleared_in;
-  std::atomic<off_t> left_at;  // by the last call that was heard
+  std::atomic<off_t> left_at;  // by its last write, unless it appends
 };
 
 std::array<Opened, 1 << 12> all_opened;
@@ -89,15 +87,6 @@ bool for_bytes(Pieces pieces, std::size_t begin, std::size_t end, const auto& us
   return true;
 }
 
-std::array<Part, 2> tally_of(Pieces pieces, std::size_t begin, std::size_t end) {
-  Tally tally;
-  for_bytes(pieces, begin, end, [&](std::string_view bytes, std::size_t /*at*/) {
-    tally.add(Tally::of(bytes));
-    return true;
-  });
-  return std::bit_cast<std::array<Part, 2>>(tally);
-}
-
 // Returns whether the agent has answered with numbers. Apart, so that other writes need no room on
 // the stack for paths.
 [[gnu::noinline]] bool ask(Act act, int descriptor, std::span<const Part> parts,
@@ -124,25 +113,27 @@ bool write_fully(int descriptor, Pieces pieces, std::size_t begin, std::size_t e
   });
 }
 
+void tell_of_append(int descriptor, std::size_t count) {
+  const auto end = static_cast<std::uint64_t>(place_of(descriptor));
+  const std::array parts{Part{end - count, end}};
+  ask(Act::kHasAppended, descriptor, parts);
+}
+
+// The first question is how many bytes the file may hold already, and the second whether it does.
 std::optional<ssize_t> append_the_rest(int descriptor, Opened& file, Pieces pieces) {
-  if (!file.may_owe) return std::nullopt;
+  std::uint64_t held = 0;
+  if (file.may_owe) file.may_owe = ask(Act::kWillAppend, descriptor, {}, {&held, 1});
   const std::size_t size = size_of(pieces);
-  const int flags = place_of(descriptor) == file.left_at ? O_RDONLY : input_socket::kAfterUnheard;
-  std::array<std::uint64_t, 2 * sizeof(Tally) / sizeof(std::uint64_t)> numbers{};
-  file.may_owe = ask(Act::kWillAppend, descriptor, tally_of(pieces, 0, size), numbers, flags);
-  auto [tally, goal] = std::bit_cast<std::array<Tally, 2>>(numbers);
-  std::size_t made = 0;
-  for_bytes(pieces, 0, size, [&](std::string_view bytes, std::size_t /*at*/) {
-    const std::size_t way = tally.way_to(goal, bytes);
-    tally.add(Tally::of(bytes));
-    made += way;
-    return way == bytes.size();
+  Part made{std::min<std::uint64_t>(held, size)};
+  if (made.number == 0) return std::nullopt;
+  for_bytes(pieces, 0, made.number, [&](std::string_view bytes, std::size_t /*at*/) {
+    made.digest = input_socket::digest_of_append(bytes, made.digest);
+    return true;
   });
-  if (made == 0) return std::nullopt;
-  ::syscall(SYS_lseek, descriptor, made, SEEK_CUR);
-  if (!write_fully(descriptor, pieces, made, size, kAtItsPlace)) return -1;
-  file.left_at = place_of(descriptor);
-  if (made < size) ask(Act::kHasAppended, descriptor, tally_of(pieces, made, size));
+  if (!ask(Act::kWillAppend, descriptor, {&made, 1})) return std::nullopt;
+  ::syscall(SYS_lseek, descriptor, made.number, SEEK_CUR);
+  if (!write_fully(descriptor, pieces, made.number, size, kAtItsPlace)) return -1;
+  if (made.number < size) tell_of_append(descriptor, size - made.number);
   return size;
 }
 
@@ -185,6 +176,10 @@ int close_by(int descriptor, const auto& close) {
   return has_appended ? close_and_tell(descriptor, close) : close();
 }
 
+void note_seek(int descriptor) {
+  if (Opened* const file = opened(descriptor)) file->has_sought = true;
+}
+
 // The C library would write its buffer unheard.
 void append_buffer(FILE* stream) {
   const Opened* const file = stream != nullptr ? opened(stream->_fileno) : nullptr;
@@ -216,7 +211,6 @@ void order_writes(int descriptor, int flags) {
   file.has_extended = file.has_sought = false;
   file.has_edited = file.was_empty.load();
   file.opened_in = file.cleared_in = input_socket::moves.load();
-  file.left_at = place_of(descriptor);
   file.process = ::getpid();
 }
 
@@ -250,11 +244,9 @@ std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset
   return count;
 }
 
-void note_written(int descriptor, Pieces pieces, ssize_t count) {
-  Opened* const file = count > 0 ? opened(descriptor) : nullptr;
-  if (file == nullptr || !file->appends) return;
-  file->left_at = place_of(descriptor);
-  ask(Act::kHasAppended, descriptor, tally_of(pieces, 0, count));
+void note_written(int descriptor, ssize_t count) {
+  const Opened* const file = count > 0 ? opened(descriptor) : nullptr;
+  if (file != nullptr && file->appends) tell_of_append(descriptor, count);
 }
 
 bool may_cut(int descriptor, off_t length) {
@@ -286,12 +278,18 @@ int fflush(FILE* stream) {
 }
 
 off_t lseek(int descriptor, off_t offset, int from) noexcept {
-  const off_t place = seek_unheard(descriptor, offset, from);
-  if (Opened* const file = offset != 0 || from != SEEK_CUR ? opened(descriptor) : nullptr) {
-    if (from != SEEK_CUR) file->has_sought = true;
-    if (file->appends) file->left_at = place;
-  }
-  return place;
+  if (from != SEEK_CUR) note_seek(descriptor);
+  return seek_unheard(descriptor, offset, from);
+}
+
+int fseek(FILE* stream, long offset, int from) {
+  if (from != SEEK_CUR) note_seek(stream->_fileno);
+  return ::fseeko(stream, offset, from);
+}
+
+void rewind(FILE* stream) {
+  note_seek(stream->_fileno);
+  POLDER_NEXT(rewind)(stream);
 }
 
 // Whether the program has opened it, and has only ever written on where it stood.

@@ -20,13 +20,13 @@ int duplicate_in_order(int descriptor, int number, int (*duplicate)(int, int)); 
 
 // These two leave errno alone unless a write fails. The first gives none if nothing is left out.
 std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset);
-void note_written(int descriptor, Pieces pieces, ssize_t count);
+void note_written(int descriptor, ssize_t count);
 
 // `call` writes all the pieces.
 ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) {
   if (const std::optional<ssize_t> count = write_in_part(descriptor, pieces, offset)) return *count;
   const ssize_t count = call();
-  note_written(descriptor, pieces, count);
+  note_written(descriptor, count);
   return count;
 }
 

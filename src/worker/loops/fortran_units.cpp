@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdio>
+#include <fstream>
 #include <future>
 #include <map>
 #include <thread>
@@ -107,23 +108,22 @@ std::int64_t Unit::place() const {
   return place;
 }
 
-// A stream counts its position apart, and only a transfer sets that.
-void Unit::move_to(std::int64_t place) const {
+// A stream counts its position apart, and only a transfer sets that. A formatted one must also know
+// whether a line is begun, so it writes the end of a whole line again.
+void Unit::move_to(std::int64_t place, const std::string& file) const {
   const int whence = SEEK_SET;
   int status = 0;
   if (access != Access::kStream)
     return call("_gfortran_fseek_sub", &number, &place, &whence, &status);
+  if (place == this->place()) return;
+  const bool ends_line = is_formatted && std::ifstream(file).seekg(place - 1).get() == '\n';
   const int flags = Transfer::kFlags | (is_formatted ? Transfer::kFormatted : 0);
   Transfer nothing{.statement = {.flags = flags, .unit = number, .status = &status},
                    .format = text("(a)"),
-                   .advance = size_first("no"),
-                   .position = place + 1};
+                   .advance = size_first(ends_line ? "yes" : "no"),
+                   .position = ends_line ? place : place + 1};
   call("_gfortran_st_write", &nothing);
   call("_gfortran_st_write_done", &nothing);
-}
-
-bool Unit::can_reconnect(const std::string& file) const {
-  return number >= 0 && (is_formatted || file.ends_with("/fort." + std::to_string(number)));
 }
 
 bool Unit::reconnect(const std::string& file) const {

@@ -20,10 +20,11 @@ struct Unit {
 
   void flush() const;
   std::int64_t place() const;
-  void move_to(std::int64_t place) const;
+  void move_to(std::int64_t place, const std::string& file) const;
 
-  // Whether an `open` that tells only the above makes it what it was. Bytes may need `convert=`.
-  bool can_reconnect(const std::string& file) const;
+  // The file that a transfer connects it to by itself. An `open` of the program's has specifiers
+  // that no save holds, and would fail on a unit that is connected without them.
+  std::string default_file() const { return "fort." + std::to_string(number); }
   bool reconnect(const std::string& file) const;  // false if its number is taken
 };
 

@@ -79,15 +79,15 @@ std::optional<Library> library_of(int descriptor, bool is_bare) {
   std::array<char, 4> bytes{};
   const ssize_t count = ::pread(descriptor, bytes.data(), bytes.size(), 0);
   const std::string_view head(bytes.data(), std::max<ssize_t>(count, 0));
-  if (head == "PK\3\4") return Library::kPacker;
+  if (head == "PK\3\4") return Library{.packs = true};
   if (!is_bare) return std::nullopt;
   const auto is_in_name = [&](const char* end) { return name.find(end) != name.npos; };
   if (head.empty() && name.find(".lock.") == name.npos &&
       std::ranges::any_of(std::array{".gz.", ".tgz."}, is_in_name))
-    return Library::kPacker;
+    return Library{.packs = true};
   const auto is_head = [&](const char* mark) { return head == mark; };
   if (std::ranges::any_of(std::array{"\211HDF", "CDF\1", "CDF\2", "CDF\5"}, is_head))
-    return Library::kDatasets;
+    return Library();
   return std::nullopt;
 }
 
@@ -133,6 +133,10 @@ void replace(int descriptor, const Descriptor& other) {
   checked(::dup3(other.get(), descriptor, flags), "dup3");
 }
 
+bool Stream::writes_in_sequence() const {
+  return ask_preloaded("polder_writes_in_sequence", descriptor);
+}
+
 int Stream::opening() const {
   return ask_preloaded<int>("polder_moves_before_opening", descriptor);
 }
@@ -143,7 +147,7 @@ std::int64_t Stream::place() const {
 
 // By a distance, which does not count as a seek of the program's.
 void Stream::move_to(std::int64_t place) const {
-  if (unit) return unit->move_to(place);
+  if (unit) return unit->move_to(place, path_of(descriptor));
   checked(::lseek(descriptor, place - this->place(), SEEK_CUR),
           "cannot return to a file's saved place");
 }
@@ -168,10 +172,11 @@ OpenFiles flush_streams() {
         flushed.contains(descriptor) ? std::nullopt : unit_of(descriptor);
     if (unit) unit->flush();
     const bool is_bare = !unit && !flushed.contains(descriptor);
-    const std::optional<Library> library =
-        of_binding.packed.contains(descriptor) ? Library::kPacker : library_of(descriptor, is_bare);
+    const std::optional<Library> library = of_binding.packed.contains(descriptor)
+                                               ? Library{true, of_binding.packed.at(descriptor)}
+                                               : library_of(descriptor, is_bare);
     if (library) open.libraries[descriptor] = *library;
-    if (is_bare ? library || !ask_preloaded("polder_writes_in_sequence", descriptor)
+    if (is_bare ? library || !Stream{descriptor}.writes_in_sequence()
                 : unit && unit->access == Unit::Access::kDirect)
       continue;
     const bool has_written =

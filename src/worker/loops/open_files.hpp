@@ -32,13 +32,18 @@ struct Stream {
   std::optional<Unit> unit;
   bool has_written = false;
 
+  bool writes_in_sequence() const;
   int opening() const;  // the same for all that one superstep has opened
   std::int64_t place() const;
   void move_to(std::int64_t place) const;
 };
 
 // One that keeps a part of its file in memory until it closes that.
-enum class Library : std::uint8_t { kPacker, kDatasets };
+struct Library {
+  bool packs = false;  // or else it keeps datasets
+  std::optional<std::uint64_t> bytes_taken;
+  POLDER_FIELDS(packs, bytes_taken)
+};
 
 struct OpenFiles {
   std::set<int> descriptors;

@@ -73,8 +73,12 @@ void require_libraries_to_go_on(const SavedStreams& saved, const OpenFiles& file
     const auto has_begun_it = [&, &file = name](int descriptor) {
       return name_of(descriptor) == file && has_begun(path_of(descriptor).c_str());
     };
-    if (library == Library::kDatasets && std::ranges::none_of(files.descriptors, has_begun_it))
-      continue;
+    const auto has_taken_as_much = [&, &file = name, &then = library](const auto& now) {
+      return name_of(now.first) == file && then.bytes_taken &&
+             now.second.bytes_taken == then.bytes_taken;
+    };
+    if (std::ranges::any_of(files.libraries, has_taken_as_much)) continue;
+    if (!library.packs && std::ranges::none_of(files.descriptors, has_begun_it)) continue;
     throw UsageError(fmt::format(
         "'{}' was open at the save that this worker starts from, and no save holds what its "
         "library has in memory. Make the program close it before each boundary, and start anew. "
@@ -88,6 +92,13 @@ bool has_bytes(const std::string& file, std::uint64_t count) {
   std::error_code missing;
   const std::uint64_t size = fs::file_size(file, missing);
   return !missing && count <= size;
+}
+
+// Another thread may just have closed it.
+std::uint64_t size_of(const Stream& stream) {
+  struct stat status {};
+  ::fstat(stream.descriptor, &status);
+  return status.st_size;
 }
 
 std::string host_name() {
@@ -123,12 +134,13 @@ void make_up_for(const std::string& name, std::uint64_t place, const SavedStream
   if (!has_bytes(name, place)) return;
   const auto unit = saved.units.find(name);
   const bool is_unit = unit != saved.units.end();
-  if (is_unit && unit->second.can_reconnect(name) && unit->second.reconnect(name)) {
+  const bool has_default_file = is_unit && fs::path(name).filename() == unit->second.default_file();
+  if (has_default_file && unit->second.reconnect(name)) {
     known().written.insert(name);
-    return unit->second.move_to(static_cast<std::int64_t>(place));
+    return unit->second.move_to(static_cast<std::int64_t>(place), name);
   }
-  if (!saved.running.contains(name)) return;
-  forbid_new_beginning(name, is_unit);
+  if (is_unit && !has_default_file) forbid_new_beginning(unit->second.default_file(), true);
+  if (saved.running.contains(name)) forbid_new_beginning(name, is_unit);
 }
 
 bool has_gone_on(const Stream& stream, const std::string& name) {
@@ -160,9 +172,9 @@ SavedStreams save_streams(const OpenFiles& files) {
     saved.places[name].push_back(place);
     if ((::fcntl(stream.descriptor, F_GETFL) & O_APPEND) == 0 &&
         !file_of_shadow(file_of(stream.descriptor)))
-      saved.sizes[name] = fs::file_size(path_of(stream.descriptor));
+      saved.sizes[name] = size_of(stream);
     if (stream.unit) saved.units[name] = *stream.unit;
-    if (has_gone_on(stream, name)) saved.running.insert(name);
+    if (has_gone_on(stream, name) && stream.writes_in_sequence()) saved.running.insert(name);
   }
   std::erase_if(written, [&](const std::string& name) { return !saved.places.contains(name); });
   for (const auto& [descriptor, library] : files.libraries)
@@ -190,7 +202,7 @@ void return_streams_to(SavedStreams saved, const std::function<void()>& arrive) 
     if (left.empty()) continue;
     known().written.insert(name);
     const bool is_shadow = file_of_shadow(file_of(stream.descriptor)).has_value();
-    const std::uint64_t end = is_shadow ? left.front() : fs::file_size(path_of(stream.descriptor));
+    const std::uint64_t end = is_shadow ? left.front() : size_of(stream);
     stream.move_to(static_cast<std::int64_t>(std::min(left.front(), end)));  // and leaves no hole
     left.erase(left.begin());
   }

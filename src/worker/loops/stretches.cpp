@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "os/ipc/input_socket.hpp"
@@ -27,6 +28,14 @@ bool tell_agent(Act act, int flags = 0) {
   return input_socket::ask(act, AT_FDCWD, "/", {flags}, answer, redirected) == answer.data();
 }
 
+bool share_a_place(int one, int other) {
+  const off_t place = ::lseek(other, 0, SEEK_CUR);
+  if (file_of(one) != file_of(other) || ::lseek(one, 1, SEEK_CUR) < 0) return false;
+  const bool has_moved = ::lseek(other, 0, SEEK_CUR) != place;
+  ::lseek(one, -1, SEEK_CUR);
+  return has_moved;
+}
+
 // The agent answers with the file itself, once the replay has to write there.
 void reopen_shadows() {
   for (const Mapping& mapping : writable_mappings(MAP_SHARED)) {
@@ -34,10 +43,18 @@ void reopen_shadows() {
     if (const Descriptor file(name ? ::open(name->c_str(), O_RDWR | O_CLOEXEC) : -1); file)
       map_anew(mapping, file, MAP_SHARED);
   }
+  std::map<int, std::vector<int>> openings;  // by their first descriptors
   for (const int descriptor : writable_descriptors()) {
-    const auto name = file_of_shadow(file_of(descriptor));
-    if (!name) continue;
-    if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
+    if (!file_of_shadow(file_of(descriptor))) continue;
+    const auto is_its = [&](const auto& one) { return share_a_place(one.first, descriptor); };
+    const auto found = std::ranges::find_if(openings, is_its);
+    openings[found != openings.end() ? found->first : descriptor].push_back(descriptor);
+  }
+  for (const auto& [first, descriptors] : openings) {
+    const std::optional<std::string> name = file_of_shadow(file_of(first));
+    const Descriptor file = name ? open_like(first, *name) : Descriptor();
+    if (!file) continue;
+    for (const int descriptor : descriptors) replace(descriptor, file);
   }
 }
 

@@ -110,6 +110,38 @@ def test_two_rivers_at_one_edge_each_have_their_own_slope(lab):
         assert out.depth[row, 30:] == pytest.approx(exact, rel=0.02)
 
 
+@pytest.mark.parametrize("land, crest", [(9.7, 18), (9.7, 13.5), (10.1, 18)])
+def test_a_river_between_levees_has_its_own_slope_and_not_the_polders(lab, land, crest):
+    grid, slope = Grid(150, 60, 10), 3e-4
+    is_river = abs(grid.y - 300) < 20
+    bed = np.where(is_river, 10 + slope * (grid.width - grid.x), land)
+    deep = normal_depth(FLOW, MANNING, slope)
+    more = dict(
+        inflow=[dict(box=[0, 280, 10, 320], discharge=40 * FLOW)],
+        initial_depth=0.9 * deep * is_river,
+        levee=[dict(points=[[-10, y], [1510, y]], crest=crest) for y in (280, 320)],
+    )
+    out = lab.run(grid, **river(grid, bed, [EAST], slope, **more))
+    assert out.depth[30, 100:] == pytest.approx(deep, rel=0.03)
+
+
+@pytest.mark.parametrize(
+    "points, crest",
+    [
+        pytest.param([[2970, -10], [2970, 610]], 48.5, id="a weir at the mouth"),
+        pytest.param([[2800, 260], [2800, 340]], 51, id="a weir that water goes round"),
+        pytest.param([[2700, -10], [2900, 610]], 55, id="an oblique dam"),
+        pytest.param([[-10, 320], [3010, 320]], 53, id="a levee on one bank"),
+    ],
+)
+def test_a_drawn_crest_does_not_cut_the_stream(lab, points, crest):
+    grid = Grid(300, 60, 10)
+    more = dict(outflow=[EAST], levee=[dict(points=points, crest=crest)])
+    out = lab.run(grid, terrain=valley(grid, 1e-3), manning=MANNING, duration=1, **more)
+    assert stated_slopes(out) == pytest.approx([1e-3], rel=0.12)
+    assert "of the stream" in out.outcome.stderr
+
+
 def test_a_flood_plain_drains_at_its_rivers_slope(lab):
     """Its own ground falls fifty times as steeply toward the river."""
     grid, slope, deep = Grid(120, 41, 10), 4e-4, 2

@@ -1,6 +1,7 @@
 #include "core/drainage.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numbers>
 #include <queue>
 #include <ranges>
@@ -16,8 +17,17 @@ constexpr Index kHeadwaterShare = 8;  // they drain less than this part of the m
 
 }  // namespace
 
-// The ground is flooded from the mouths, always at the lowest cell of the shore.
-Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
+std::optional<float> crest_between(const Cell& one, const Cell& other,
+                                   const Plane<const float>& bed, const CrestHeights& crests) {
+  const auto crest = static_cast<float>(crests.between(one, other));
+  if (crest <= std::max(*bed.at(one.row, one.column), *bed.at(other.row, other.column)))
+    return std::nullopt;
+  return crest;
+}
+
+// The ground is flooded from the mouths, always at the lowest cell or crest of the shore.
+Drainage::Drainage(const Plane<const float>& bed, const CrestHeights& crests,
+                   std::span<const Cell> mouths)
     : bed_(bed),
       window_(bed.window),
       downstream_(window_.size(), kUnreached),
@@ -26,6 +36,7 @@ Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
   using Entry = std::pair<float, std::int32_t>;  // a height, and a place in `reached`
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> shore;
   std::vector<Cell> reached;
+  std::map<std::int32_t, std::int32_t> crossings;  // of places behind a crest, the cell before that
   const auto reach = [&](const Cell& cell, std::int32_t from) {
     downstream_[index_of(cell)] = from;
     shore.emplace(height(cell), reached.size());
@@ -35,15 +46,25 @@ Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
 
   std::vector<std::int32_t> flooded;
   while (!shore.empty()) {
-    const Cell cell = reached[shore.top().second];
+    const std::int32_t place = shore.top().second;
     shore.pop();
+    const Cell cell = reached[place];
     const std::int32_t here = index_of(cell);
+    if (const auto crossing = crossings.extract(place)) {
+      if (downstream_[here] == kUnreached) reach(cell, crossing.mapped());
+      continue;
+    }
     float steepest = 0;
     for_each_neighbour(cell, [&](const Cell& other) {
       const bool is_walled_off =
           std::min(height({cell.row, other.column}), height({other.row, cell.column})) >= kWall;
       if (height(other) >= kWall || is_walled_off) return;
       const std::int32_t there = index_of(other);
+      if (const std::optional<float> crest = crest_between(cell, other, bed, crests)) {
+        crossings.emplace(reached.size(), here);
+        shore.emplace(*crest, reached.size());
+        return reached.push_back(other);
+      }
       if (downstream_[there] == kUnreached) reach(other, here);
       const bool is_diagonal = cell.row != other.row && cell.column != other.column;
       const float fall =

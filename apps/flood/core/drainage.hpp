@@ -1,16 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "core/crest_heights.hpp"
 #include "core/window.hpp"
 
 namespace flood {
-
-struct Cell {
-  Index row = 0;
-  Index column = 0;
-};
 
 // Calls `action(cell)` for the eight cells around one, those that share a side with it first.
 template <class Action>
@@ -19,11 +16,15 @@ void for_each_neighbour(const Cell& cell, Action action) {
     action(Cell{cell.row + way.row, cell.column + way.column});
 }
 
+// The height of the crest between two cells that touch, if it stands above the ground of both.
+std::optional<float> crest_between(const Cell& one, const Cell& other,
+                                   const Plane<const float>& bed, const CrestHeights& crests);
+
 // The ways by which rain on a window's ground would run to some mouths, once it has filled every
 // hollow. The window's outermost cells must be walls. The bed must outlive this.
 class Drainage {
  public:
-  Drainage(const Plane<const float>& bed, std::span<const Cell> mouths);
+  Drainage(const Plane<const float>& bed, const CrestHeights& crests, std::span<const Cell> mouths);
 
   // How many cells drain through this one.
   Index area(const Cell& cell) const { return areas_[index_of(cell)]; }

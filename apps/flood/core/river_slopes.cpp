@@ -35,13 +35,17 @@ double median(std::vector<double> values) {
 }
 
 // The ground's rise to the right of a step, in m a cell. It is 0 at a valley's bottom or a wall.
-double tilt_at(const Cell& from, const Cell& to, const Plane<const float>& bed) {
+double tilt_at(const Cell& from, const Cell& to, const Plane<const float>& bed,
+               const CrestHeights& crests) {
   const Index down = to.column - from.column;
   const Index across = from.row - to.row;
   const float left = *bed.at(to.row - down, to.column - across);
   const float middle = *bed.at(to.row, to.column);
   const float right = *bed.at(to.row + down, to.column + across);
-  if (std::max(left, right) >= kWall) return 0;
+  if (std::max(left, right) >= kWall ||
+      crest_between(to, {to.row - down, to.column - across}, bed, crests) ||
+      crest_between(to, {to.row + down, to.column + across}, bed, crests))
+    return 0;
   const auto [least, most] = std::minmax({middle - left, right - middle});
   return std::clamp(0.0F, least, most) /
          std::sqrt(static_cast<double>(down * down + across * across));
@@ -49,7 +53,8 @@ double tilt_at(const Cell& from, const Cell& to, const Plane<const float>& bed) 
 
 // A stream's bed from its mouth upwards, in metres.
 struct Profile {
-  Profile(std::span<const Cell> stream, const Plane<const float>& bed, double cell_size) {
+  Profile(std::span<const Cell> stream, const Plane<const float>& bed, const CrestHeights& crests,
+          double cell_size) {
     for (std::size_t at = 0; at < stream.size(); ++at) {
       const std::size_t from = at - std::min(at, kChordCells);
       const Index down = stream[at].row - stream[from].row;
@@ -57,7 +62,7 @@ struct Profile {
       const double chord = std::sqrt(static_cast<double>(down * down + across * across));
       distances.push_back(at == 0 ? 0 : distances[from] + chord * cell_size);
       heights.push_back(*bed.at(stream[at].row, stream[at].column));
-      tilts.push_back(at == 0 ? 0 : tilt_at(stream[at - 1], stream[at], bed) / cell_size);
+      tilts.push_back(at == 0 ? 0 : tilt_at(stream[at - 1], stream[at], bed, crests) / cell_size);
     }
   }
 
@@ -98,14 +103,15 @@ class Mouths {
   Mouths(const Problem& problem, const Window& window)
       : cell_size_(problem.cell_size),
         heights_(window.grown(1).size(), kWall),
-        bed_{heights_.data(), window.grown(1)} {
+        bed_{heights_.data(), window.grown(1)},
+        crests_(problem, window, CrestHeights::Gates::kLeftOut) {
     read_bed(problem, bed_.part(window));
     for (const Outlet& outlet : find_outlets(problem, window)) {
       if (numbers_.try_emplace({outlet.row, outlet.column}, cells_.size()).second)
         cells_.push_back({outlet.row, outlet.column});
     }
     slopes_.resize(cells_.size());
-    const Drainage drainage(bed_, cells_);
+    const Drainage drainage(bed_, crests_, cells_);
     for (const std::size_t least_cells : {kRiverCells, kLeastCells})
       share_slopes(measure_rivers(drainage, least_cells));
   }
@@ -117,6 +123,10 @@ class Mouths {
  private:
   float height(std::size_t mouth) const {
     return *bed_.at(cells_[mouth].row, cells_[mouth].column);
+  }
+
+  std::optional<float> crest(std::size_t one, std::size_t other) const {
+    return crest_between(cells_[one], cells_[other], bed_, crests_);
   }
 
   template <class Action>
@@ -139,13 +149,15 @@ class Mouths {
       if (slopes_[mouth] || area(mouth) * kSideStreamShare < flooding_area[mouth]) continue;
       const std::vector<Cell> stream = drainage.main_stream(cells_[mouth], kSlopeSquareSide);
       if (stream.size() < least_cells) continue;
-      slopes_[mouth] = slope_of(Profile(stream, bed_, cell_size_));
+      slopes_[mouth] = slope_of(Profile(stream, bed_, crests_, cell_size_));
       rivers.push_back(mouth);
       for (std::vector<std::size_t> flooded{mouth}; !flooded.empty();) {
         const std::size_t next = flooded.back();
         flooded.pop_back();
         for_each_beside(next, [&](std::size_t other) {
-          if (flooding_area[other] > 0 || height(other) > height(mouth) + kFloodDepth) return;
+          if (flooding_area[other] > 0 || height(other) > height(mouth) + kFloodDepth ||
+              crest(next, other))
+            return;
           flooding_area[other] = area(mouth);
           flooded.push_back(other);
         });
@@ -156,18 +168,24 @@ class Mouths {
 
   // Each mouth gets the slope of the river that would reach it first if they all rose.
   void share_slopes(std::span<const std::size_t> rivers) {
-    using Entry = std::tuple<float, std::size_t, std::size_t>;  // a level, a turn, and a mouth
+    // A level, a turn, a mouth, and the one from which that gets its slope.
+    using Entry = std::tuple<float, std::size_t, std::size_t, std::size_t>;
     std::priority_queue<Entry, std::vector<Entry>, std::greater<>> shore;
     std::size_t turn = 0;
-    for (const std::size_t river : rivers) shore.emplace(height(river), turn++, river);
+    for (const std::size_t river : rivers) shore.emplace(height(river), turn++, river, river);
     while (!shore.empty()) {
       const float level = std::get<0>(shore.top());
       const std::size_t mouth = std::get<2>(shore.top());
+      const std::size_t giver = std::get<3>(shore.top());
       shore.pop();
+      if (giver != mouth && slopes_[mouth]) continue;
+      slopes_[mouth] = slopes_[giver];
       for_each_beside(mouth, [&](std::size_t other) {
         if (slopes_[other]) return;
+        if (const std::optional<float> top = crest(mouth, other))
+          return shore.emplace(std::max(level, *top), turn++, other, mouth);
         slopes_[other] = slopes_[mouth];
-        shore.emplace(std::max(level, height(other)), turn++, other);
+        shore.emplace(std::max(level, height(other)), turn++, other, other);
       });
     }
   }
@@ -175,6 +193,7 @@ class Mouths {
   double cell_size_;
   std::vector<float> heights_;
   Plane<float> bed_;
+  CrestHeights crests_;  // but for gates, which an update may move while the slopes must stay
   std::vector<Cell> cells_;
   std::map<std::pair<Index, Index>, std::size_t> numbers_;
   std::vector<std::optional<RiverSlope>> slopes_;

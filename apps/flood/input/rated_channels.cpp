@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <tuple>
+
+#include "core/crest_heights.hpp"
 
 namespace flood {
 namespace {
@@ -18,46 +19,8 @@ struct Pool {
   double conveyance = 0;  // but for a common factor
 };
 
-// The levees near an outflow, with each gate at its highest.
-class Crests {
- public:
-  Crests(const Problem& problem, const Window& cells) {
-    for (const Levee& levee : problem.levees) {
-      for (const Crest& crest : levee.crests) {
-        const CellFace& face = crest.face;
-        if ((face.both_cells() & cells).empty()) continue;
-        const double height = levee.gate ? std::ranges::max(levee.gate->values) : crest.height;
-        double& highest =
-            heights_.try_emplace({face.row, face.column, face.is_south}, height).first->second;
-        highest = std::max(highest, height);
-      }
-    }
-  }
-
-  // Between two cells that touch. Across a corner, it is the lower of the two ways round.
-  double between(const Outlet& one, Index row, Index column) const {
-    const auto down = [&](Index in_column) {
-      return row == one.row ? kNone : height(std::min(row, one.row), in_column, true);
-    };
-    const auto across = [&](Index in_row) {
-      return column == one.column ? kNone : height(in_row, std::min(column, one.column), false);
-    };
-    return std::min(std::max(down(one.column), across(row)),
-                    std::max(across(one.row), down(column)));
-  }
-
- private:
-  static constexpr double kNone = -kWall;
-
-  double height(Index row, Index column, bool is_south) const {
-    const auto found = heights_.find({row, column, is_south});
-    return found == heights_.end() ? kNone : found->second;
-  }
-
-  std::map<std::tuple<Index, Index, bool>, double> heights_;
-};
-
-std::vector<Pool> pools_under(double level, std::span<const Outlet> outlets, const Crests& crests) {
+std::vector<Pool> pools_under(double level, std::span<const Outlet> outlets,
+                              const CrestHeights& crests) {
   std::multimap<std::pair<Index, Index>, Outlet> left;
   for (const Outlet& outlet : outlets) {
     if (outlet.bed < level) left.emplace(std::pair(outlet.row, outlet.column), outlet);
@@ -74,7 +37,7 @@ std::vector<Pool> pools_under(double level, std::span<const Outlet> outlets, con
       pool.conveyance += std::pow(level - outlet.bed, 5.0 / 3);
       pool.bed = std::min(pool.bed, outlet.bed);
       for_each_cell(cell.grown(1), [&](Index row, Index column) {
-        if (crests.between(outlet, row, column) >= level) return;
+        if (crests.between({outlet.row, outlet.column}, {row, column}) >= level) return;
         while (const auto next = left.extract({row, column})) reached.push_back(next.mapped());
       });
     }
@@ -88,7 +51,8 @@ std::vector<Pool> pools_under(double level, std::span<const Outlet> outlets, con
 std::optional<PartedRiver> find_parted_river(const Problem& problem, std::size_t outflow) {
   const Series rating = problem.outflows[outflow].rating.value_or(Series::constant(0));
   const std::vector<Outlet> outlets = outlets_of(problem, outflow);
-  const Crests crests(problem, problem.outflows[outflow].cells(problem.grid()));
+  const CrestHeights crests(problem, problem.outflows[outflow].cells(problem.grid()),
+                            CrestHeights::Gates::kAtTheirHighest);
   if (outlets.empty()) return std::nullopt;
   const double bed =
       std::max<double>(rating.times.front(), std::ranges::min(outlets, {}, &Outlet::bed).bed);

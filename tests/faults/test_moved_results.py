@@ -25,16 +25,25 @@ for step in job.supersteps(8):
         os.replace("out/next", "out/latest")
 """
 
+LED_ELSEWHERE = pytest.mark.xfail(
+    strict=True, reason="resume-refuses-results-behind-a-changed-link"
+)
 
-@pytest.mark.parametrize("name", ["out", "out/table"])
+
+@pytest.mark.parametrize("name", ["out", "out/table", pytest.param("linked", marks=LED_ELSEWHERE)])
 def test_a_resume_goes_on_with_them(start_job, tmp_path, monkeypatch, name):
     monkeypatch.chdir(tmp_path)
+    if name == "linked":
+        os.mkdir(name)
+        os.symlink(name, "out")
     options = "--shape 3 --local 3 --dead-after 20 --save-every job=6"
     command = script(tmp_path, MODEL)
     job = start_job(options, *command, env=PYTHON_ENV)
     job.wait_for(lambda now: now["saved"] == 6)
     job.kill()
     os.rename(name, "moved")
+    if name == "linked":
+        os.remove(name := "out")
     os.symlink(tmp_path / "moved", name)
     (tmp_path / "go").touch()
     result = start_job(options, *command, env=PYTHON_ENV, directory=job.directory).finish()

@@ -182,3 +182,43 @@ def test_no_draft_is_taken_for_a_removed_restart_file(site):
     site.finish()
     kept = {path.name: path.read_text() for path in site.out.iterdir()}
     assert kept == {"restart-4": "4", "restart-6": "6"}
+
+
+def test_a_temporary_file_of_the_way_back_needs_no_note(site):
+    site.cut_power(
+        """
+    if n is None:
+        import ctypes
+        name = ctypes.create_string_buffer(b"scratch-XXXXXX")
+        with open(ctypes.CDLL(None).mkstemp(name), "w") as file:
+            file.write("for a moment")
+        os.unlink(name.value)
+"""
+    )
+    site.finish()
+    assert not [*site.out.iterdir()]
+
+
+ROTATING = """
+    if rank == 0 and n is not None:
+        with open("log", "a") as file:
+            print(n, file=file)
+        if n in {}:
+            {}
+"""
+
+
+@pytest.mark.parametrize("days", [(1, 5), (1, 4, 5, 8), (5,), (3, 6), (6,)], ids=str)
+def test_a_rotated_log_keeps_its_saved_rows(site, days):
+    site.cut_power(ROTATING.format(days, 'os.rename("log", f"log.{n}")'))
+    site.finish()
+    ends = {**{f"log.{day}": day + 1 for day in days}, "log": 10}
+    expected = {name: ROWS[1:][a:b] for a, (name, b) in zip([0, *ends.values()], ends.items())}
+    assert {path.name: path.read_text().split() for path in site.out.iterdir()} == expected
+
+
+@pytest.mark.xfail(strict=True, reason="resume-loses-the-saved-rows-of-a-rotated-log")
+def test_a_log_may_be_rotated_to_one_name(site):
+    site.cut_power(ROTATING.format((1, 5), 'os.rename("log", "log.old")'))
+    site.finish()
+    assert (site.out / "log.old").read_text().split() == ["2", "3", "4", "5"]

@@ -511,9 +511,36 @@ bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
          stamp_of_link(rename.to);
 }
 
+// Of a log that this rank alone has written, the saved rows lie under the first name that it got
+// after the save. What the log has had since is written again.
+std::optional<std::string> Judge::first_rotation_to_undo(const std::string& log) const {
+  const Notes& notes = notebook_.notes_on(log);
+  const auto is_of_others = [&](const Author& author, const Note&) {
+    return author.rank != worker_.rank || author.run == run_.id;
+  };
+  if (notes.empty() || any(notes, is_of_others) || !is_filled(log)) return std::nullopt;
+  const auto& [author, note] = *notes.rbegin();
+  if (!note.has_appended) return std::nullopt;
+  std::map<Stretch, std::string> rotations;
+  for (const std::string& target : note.renamed_to) {
+    const Notes& theirs = notebook_.notes_on(target);
+    if (!theirs.contains(author) || !is_made_again(author, theirs.at(author).last)) continue;
+    const Note& arrival = theirs.at(author);
+    if (arrival.first.stretch != arrival.last.stretch || any(theirs, is_of_others))
+      return std::nullopt;
+    rotations.emplace(arrival.first.stretch, target);
+  }
+  if (rotations.empty() || !stamp_of_link(rotations.begin()->second)) return std::nullopt;
+  return rotations.begin()->second;
+}
+
 std::vector<Judge::Rename> Judge::renames_to_undo() const {
   std::vector<Rename> renames;
   for (const auto& [name, notes] : notebook_.all()) {
+    if (const std::optional<std::string> rotated = first_rotation_to_undo(name)) {
+      renames.push_back({name, *rotated});
+      continue;
+    }
     for (const auto& [author, note] : notes) {
       for (const std::string& other : note.renamed_to) {
         if (is_to_be_undone({name, other}, author)) renames.push_back({name, other});

@@ -140,6 +140,7 @@ class Judge {
   bool is_saved(const std::string& name, Kind kind) const;
   bool is_still_shown(const std::string& name, Kind kind) const;
   bool shares_fate_of_folder(const std::string& name, Kind kind) const;
+  std::optional<std::string> first_rotation_to_undo(const std::string& log) const;
   bool is_to_be_undone(const Rename& rename, const Author& author) const;
 
   const Run& run_;

@@ -458,7 +458,13 @@ bool WorkerChanges::is_overtaken(const Change& change) {
   const auto lacks_notes = [&] {
     return judge_of(change.name).lacks_notes_for(change.name, change.kind);
   };
-  if (change.renamed_with.empty() && lacks_notes()) {
+  // Some calls make a file unheard. Files are stamped by a clock that lags by up to a tick.
+  const auto is_older_than_worker = [&] {
+    constexpr std::chrono::milliseconds kLongestTick{10};
+    return stamp_of_link(change.name).value_or(FileStamp()).changed <
+           started_by_wall_ - kLongestTick;
+  };
+  if (change.renamed_with.empty() && lacks_notes() && is_older_than_worker()) {
     context_.notebook_for(change.name).refresh();
     if (lacks_notes()) refuse_without_notes(change.name);
   }

@@ -30,6 +30,27 @@ At `2ffe3b8e`, with the fixes to inputs, open streams and kept variables, in the
 
 The forecast's medians are 5% longer when calm and 8% with the crash, but the ranges overlap.
 
+At `8b22dc64`, with the fixes to culverts, logs and reads of inputs, in the same way and with a spare. The made-up forecast's digests were equal.
+
+| program | 0.4.0 | new |
+|---|---|---|
+| the forecast with `--cells 3000 --steps 1000` | 16.0, 16.4, 15.8 s | 15.7, 16.3, 15.7 s |
+| the same, with a machine killed after 5 s | 20.1, 20.1, 20.3 s | 16.4, 19.6, 19.9 s |
+| `examples/storm-surge` on cells of 50 m | 5.8, 5.8, 6.2 s | 6.7, 6.3, 6.2 s |
+| Python, with 5,000 empty supersteps | 3.9, 3.7, 3.7 s | 4.0, 3.9, 3.7 s |
+| the same, with a flushed line in an open log in each | 3.7, 3.8, 4.1 s | 5.4, 5.2, 4.9 s |
+| Python, with two files in each of 500 supersteps | 1.9, 2.1, 1.9 s | 3.6, 3.4, 3.0 s |
+| the MPI program, with 150 rounds | 7.5, 9.2, 8.7 s | 9.1, 9.0, 8.7 s |
+
+The made-up forecast is no slower, and the surge's median is 9% longer.
+
+Some fixes cost availability:
+
+- A stencil's whole pod also rolls back after a worker has made a folder or started a program, or to load a constant from pod-mates.
+- A program's own crash fails the job one rollback later, since a third machine decides.
+- An MPI rank that has moved away from its large files fails the job at its next script.
+- A rated edge with low land behind a bank, and an upgraded job that empties a file before its loops, are refused until the user settles them.
+
 Single runs on a busy host show larger costs:
 
 - MPI steps whose ranks talk in turn take about twice as long, since pacing is deleted.

@@ -14,3 +14,5 @@ Databases are left out, since a shadow would part them from their locks. So are 
 **Cost.** A restart copies each such file of up to 64 MiB.
 
 **Test.** `test_open_streams_go_on_from_a_save`, and the habits `blanks_a_table_in_place` and `writes_rows_through_a_descriptor`.
+
+**A changed test.** Two cases of `test_after_a_crash_the_result_is_right` wrote their process id to a filled file on the way back, and expected to read it there. The way back now leaves such a file as it is. So they check the saved bytes at that place, and write the id after their last loop.

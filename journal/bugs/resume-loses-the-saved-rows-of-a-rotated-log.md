@@ -8,6 +8,6 @@
 
 **Fix.** For a log that one rank appends to, the first rename after the save is taken back, if its new name was used once. That rank does it before its first change.
 
-**Cost.** None. Still open: a new name that is used again, where the notes cannot tell which rename came first, and a log of several ranks.
+**Cost.** None. Still open: its rows between the save and the rename come twice. And rows are lost with a new name that is used again, where the notes cannot tell which rename came first, and a log of several ranks.
 
 **Test.** `test_a_rotated_log_keeps_its_saved_rows` in `tests/faults/test_resumed_files.py`. The one after it is expected to fail.

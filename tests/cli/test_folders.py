@@ -1,10 +1,13 @@
 """No save is taken for missing, and no file of the user's is touched."""
 
+import os
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import program, run, wait_until
 
 REFUSED, HALTED = 2, 75
 
@@ -136,3 +139,25 @@ def test_the_users_files_outlive_a_crash_and_the_finish(start, dawdler, tmp_path
     assert not list(folder.glob("saves/job-*"))
     assert dawdler.finishes(job)
     assert [path.read_text() for path in paths] == len(paths) * ["precious"]
+
+
+@pytest.fixture
+def public():
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o777)
+        yield Path(name)
+
+
+def test_a_job_of_another_primary_group_can_be_stopped(public, start_job, dawdler):
+    def user(group):
+        return ["setpriv", "--reuid=65534", f"--regid={group}", "--groups=100,65534"]
+
+    if run(*user(100), "test", "-x", program("polder")).status != 0:
+        pytest.skip("it takes root, and a build that other users can reach")
+    command = *dawdler.command[:2], public / "gate"
+    prefix = ["env", "--chdir", str(public), *user(100)]
+    job = start_job("--shape 1", *command, directory=public / "job", prefix=prefix)
+    job.wait_for_superstep(1)
+    stop = run(*user(65534), program("polder"), "stop", "--dir", job.directory)
+    assert stop.status == 0, stop.stderr
+    assert job.finish().status == HALTED

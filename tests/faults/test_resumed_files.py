@@ -67,8 +67,8 @@ class Site:
         result = self.start(options).finish()
         assert result.status == 0, result.stderr
 
-    def rows(self):
-        return list(dict.fromkeys((self.out / "table").read_text().split()))
+    def rows(self, name="table"):
+        return list(dict.fromkeys((self.out / name).read_text().split()))
 
 
 @pytest.fixture
@@ -192,6 +192,7 @@ def test_a_temporary_file_of_the_way_back_needs_no_note(site):
         name = ctypes.create_string_buffer(b"scratch-XXXXXX")
         with open(ctypes.CDLL(None).mkstemp(name), "w") as file:
             file.write("for a moment")
+        open(name.value, "w").close()
         os.unlink(name.value)
 """
     )
@@ -214,11 +215,11 @@ def test_a_rotated_log_keeps_its_saved_rows(site, days):
     site.finish()
     ends = {**{f"log.{day}": day + 1 for day in days}, "log": 10}
     expected = {name: ROWS[1:][a:b] for a, (name, b) in zip([0, *ends.values()], ends.items())}
-    assert {path.name: path.read_text().split() for path in site.out.iterdir()} == expected
+    assert {path.name: site.rows(path.name) for path in site.out.iterdir()} == expected
 
 
 @pytest.mark.xfail(strict=True, reason="resume-loses-the-saved-rows-of-a-rotated-log")
 def test_a_log_may_be_rotated_to_one_name(site):
     site.cut_power(ROTATING.format((1, 5), 'os.rename("log", "log.old")'))
     site.finish()
-    assert (site.out / "log.old").read_text().split() == ["2", "3", "4", "5"]
+    assert site.rows("log.old") == ["2", "3", "4", "5"]

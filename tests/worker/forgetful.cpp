@@ -9,6 +9,7 @@
 
 #include <chrono>
 #include <fstream>
+#include <functional>
 #include <thread>
 
 #include "polder/polder.hpp"
@@ -18,6 +19,9 @@ namespace {
 using namespace polder;
 
 constexpr Index kSteps = 20;
+
+// For after the last loop. Before that, a way back may leave a file as it is.
+std::function<bool()> still_reaches_file = [] { return true; };
 
 bool returns_after_writing(Job& job, const std::filesystem::path& folder) {
   const auto cells = job.array<int>("cells", {1 << 20}, {.access = Access::kClosed});
@@ -59,13 +63,12 @@ bool breaks_after_writing(Job& job, const std::filesystem::path& path) {
   return file.seekg(0).get() == 2;
 }
 
-// Returns whether the files have what the second loop wrote, and whether one that was opened as the
-// first loop ended can still be written.
+// Returns whether the files have what the second loop wrote. One is opened as the first loop ends.
 bool writes_again_after_breaking(Job& job, const std::filesystem::path& folder) {
   create_directories(folder);
   std::ofstream(folder / "held", std::ios::app).close();
   std::fstream held(folder / "held");
-  std::fstream late;
+  static std::fstream late;
   const auto write = [&](char letter) {
     held.seekp(0).put(letter).flush();
     std::ofstream(folder / "opened") << letter;
@@ -81,16 +84,18 @@ bool writes_again_after_breaking(Job& job, const std::filesystem::path& folder) 
   const auto has_second = [&](const char* name) {
     return std::ifstream(folder / name).get() == 'b';
   };
-  const auto process = std::to_string(::getpid());
-  late.seekp(1) << process << std::endl;
-  std::string line;
-  std::ifstream(folder / "held") >> line;
-  return line == "b" + process && has_second("opened") && has_second("renamed") &&
+  still_reaches_file = [folder] {
+    const auto process = std::to_string(::getpid());
+    late.seekp(1) << process << std::endl;
+    std::string line;
+    std::ifstream(folder / "held") >> line;
+    return line == "b" + process;
+  };
+  return has_second("held") && has_second("opened") && has_second("renamed") &&
          !exists(folder / "draft");
 }
 
-// Returns whether the file has what the second loop stored, and whether the mapping still reaches
-// it.
+// Returns whether the file has what the second loop stored.
 bool stores_again_after_breaking(Job& job, const std::filesystem::path& path) {
   const int file = ::open(path.c_str(), O_RDWR | O_CREAT, 0600);
   std::filesystem::resize_file(path, 100);
@@ -102,11 +107,14 @@ bool stores_again_after_breaking(Job& job, const std::filesystem::path& path) {
     if (step.number() == 0) break;
   }
   for (auto& step : job.once()) text[0] = static_cast<char>('b' + step.number());
-  const std::string process = std::to_string(::getpid());
-  (process + "\n").copy(text + 1, 99);
-  std::string line;
-  std::ifstream(path) >> line;
-  return line == "b" + process;
+  still_reaches_file = [text, path] {
+    const std::string process = std::to_string(::getpid());
+    (process + "\n").copy(text + 1, 99);
+    std::string line;
+    std::ifstream(path) >> line;
+    return line == "b" + process;
+  };
+  return text[0] == 'b' && std::ifstream(path).get() == 'b';
 }
 
 // The child notes in the file that it ran.
@@ -167,5 +175,7 @@ int main(int count, char** words) {
   const bool shows_local = kind == "local" || kind == "kept";
   for (auto& step : job.once()) step.min(least, shows_local ? local : step.get(last));
   if (job.rank() == 0)
-    job.print(has_returned && has_file && job.get(least) == kSteps ? "right" : "wrong");
+    job.print(has_returned && has_file && still_reaches_file() && job.get(least) == kSteps
+                  ? "right"
+                  : "wrong");
 }

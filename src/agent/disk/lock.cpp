@@ -100,9 +100,17 @@ bool DirectoryLock::is_open_in(pid_t process, const std::filesystem::path& direc
   if (::lstat((directory / kLockFile).c_str(), &lock) != 0) return false;
   std::error_code unseen;
   std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", process), unseen);
+  // A user cannot look into a process of theirs that has another primary group. Nobody else can
+  // have forged that user's own lock.
+  const auto is_hidden = [&] {
+    return unseen == std::errc::permission_denied && ::geteuid() != 0 && lock.st_uid == ::geteuid();
+  };
+  if (is_hidden()) return true;
   for (; open != std::filesystem::directory_iterator(); open.increment(unseen)) {
     // Its other files may lie on a disk that hangs, so only those of that name are looked at.
-    if (std::filesystem::read_symlink(*open, unseen).filename() != kLockFile) continue;
+    const std::filesystem::path name = std::filesystem::read_symlink(*open, unseen).filename();
+    if (is_hidden()) return true;
+    if (name != kLockFile) continue;
     struct stat file {};
     if (::stat(open->path().c_str(), &file) != 0) continue;
     if (file.st_dev == lock.st_dev && file.st_ino == lock.st_ino) return true;

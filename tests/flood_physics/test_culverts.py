@@ -129,3 +129,21 @@ def test_a_long_and_large_culvert_has_its_flow_in_ten_minutes(lab):
     )
     truth = drowned_flow(3, 2, 300, 0.3)
     check([near("discharge", out.structure("culvert 1").values[-1], truth, 0.1)])
+
+
+@pytest.mark.parametrize("cell, width, sunk", [(2, 3, 0), (1, 2, 0), (2, 5, 0.4), (1, 2.2, 0.4)])
+def test_a_culvert_that_could_take_more_than_its_ditch_brings_is_steady(lab, cell, width, sunk):
+    grid = Grid(60, 3, cell)
+    x, y = grid.x / cell, grid.y / cell
+    ends = {"from": [24.5 * cell, 1.5 * cell], "to": [35.5 * cell, 1.5 * cell]}
+    out = lab.run(
+        grid,
+        terrain=np.where(abs(x - 30) < 5, 9.0, -0.01 * grid.x - 1.5 * (x > 30) + 4 * (y != 1.5)),
+        manning=0.025,
+        duration=900 * cell,
+        gauge_every=cell,
+        inflow=[{"x": 1.5 * cell, "y": 1.5 * cell, "discharge": 3}],
+        outflow=[{"edge": "east", "slope": 0.01}],
+        culvert=[ends | {"width": width, "height": 1.5, "invert": -0.245 * cell - sunk}],
+    )
+    check([small("swing", np.ptp(out.structure("culvert 1").values[-200:]), 0.1), conserved(out)])

@@ -62,7 +62,7 @@ def test_a_gap_down_to_the_ground_passes_the_flow_of_its_drawn_length(lab, kind,
 
 @pytest.mark.parametrize("cover", ["none", "third levee", "overlap"])
 def test_ends_that_meet_or_are_covered_leave_no_opening(lab, cover):
-    keys, (a, b, c, d) = draw_gap(lab, 20, 0.05 if cover == "none" else 10, floor=0)
+    keys, (a, b, c, d) = draw_gap(lab, 20, 0.8 if cover == "none" else 10, floor=0)
     keys["level"].pop()
     lines = {
         "none": [[a, b], [c, d]],
@@ -265,3 +265,46 @@ def test_no_cut_changes_the_water_or_the_readings(lab, start_job):
     job = start_job("--shape 6 --local 3", program("polder-flood"), scenario, "--out", cut)
     assert digest and job.finish().digest == digest
     assert (whole / "structures.csv").read_text() == (cut / "structures.csv").read_text()
+
+
+def test_a_gap_that_no_map_would_show_is_named(lab):
+    lines = [[[300, -100], [300, 200]], [[300, 203], [300, 700]]]
+    out = lab.run(GRID, **pools(GRID, 0, 0), levee=[{"points": line, "crest": 5} for line in lines])
+    assert "gap of 3 m between two levees at x = 300, y = 201.5" in out.outcome.stderr
+
+
+@pytest.mark.parametrize("draw", range(8))
+@pytest.mark.parametrize("neighbour", ["quay", "guide walls", "bank with a gap"])
+def test_a_low_levee_makes_no_hole_in_a_dike_or_a_shut_gate(lab, neighbour, draw):
+    angle, offset, first = lab.angle(True, 0, 360), lab.pick(-12, 12), lab.pick(-30, 30)
+    along, behind, shut = GRID.axes(angle)[0] - offset, lab.pick(13, 18), Series([0, 9000], [5, 5])
+
+    def line(crest, *ends):
+        return {"points": [point(GRID, angle, offset + a, b) for a, b in ends], "crest": crest}
+
+    dike, walls = line(5, (0, -900), (0, 900)), [
+        line(1, (-100, b), (0, b)) for b in (first, first + 50)
+    ]
+    drawn = {
+        "quay": dict(weir=[dike | {"crest": shut}], levee=[line(1, (-100, first), (100, first))]),
+        "guide walls": dict(weir=[line(shut, (0, first), (0, first + 50))], levee=[dike, *walls]),
+        "bank with a gap": dict(
+            levee=[dike] + [line(1, (behind, first + b), (behind, 30 * b)) for b in (-4, 4)]
+        ),
+    }[neighbour]
+    sea = [{"mask": 1.0 * (along < -60), "level": 2}]
+    out = lab.run(GRID, terrain=0 * along, manning=0.03, duration=300, level=sea, **drawn)
+    assert not out.peak[along > 0].any()
+
+
+def test_a_breach_stays_in_its_levee_beside_a_dike_of_the_terrain(lab):
+    out = lab.run(
+        GRID,
+        terrain=5.0 * (GRID.x == 287.5),
+        manning=0.03,
+        duration=300,
+        level=[{"edge": "west", "level": 2}],
+        levee=[{"points": [[252, -50], [252, 650]], "crest": 4}],
+        breach=[{"box": [240, 140, 265, 170], "start": 0, "duration": 60, "bottom": 0}],
+    )
+    assert out.depth[GRID.x == 262.5].any() and not out.depth[GRID.x > 275].any()

@@ -31,6 +31,8 @@ constexpr double kRoundTripsOfHolding = 4;  // for which the outlet keeps what i
 constexpr double kWaveUnit = 1e-6;          // m
 constexpr double kHighestWave = 1e3;        // m
 
+constexpr float kMostApproach = 0.5F;  // velocity head over depth, as in critical flow
+
 double fall_between(const Signal& from, const Signal& to) {
   return (double{from.bed} - to.bed) + (double{from.depth} - to.depth);
 }
@@ -72,9 +74,11 @@ float CulvertEnd::head_around(const WaterView& old, Index row, Index column) con
       static_cast<float>((gain > 0 ? state_.flow : state_.heard.flow) * at_.crowd / at_.cell_size);
   const float most = std::min(std::abs(gain), own) / depth;
   const float speed = std::min(gain > 0 ? in : -out, most);
+  // Or a cell that runs dry would seem to have ever more head.
+  if (gain > 0)
+    return std::min(speed * speed * scheme::kHeadPerSquaredSpeed, kMostApproach * depth);
   // Water arrives at rest, and so also slows what leaves (`dilution` in scheme-inl.hpp).
-  return gain > 0 ? speed * speed * scheme::kHeadPerSquaredSpeed
-                  : -std::min(speed * (speed + 2 * most) * scheme::kHeadPerSquaredSpeed, depth);
+  return -std::min(speed * (speed + 2 * most) * scheme::kHeadPerSquaredSpeed, depth);
 }
 
 // Of the flow in a round trip, for each metre. However short the step is, the water in the barrel
@@ -111,7 +115,7 @@ double CulvertEnd::room(float surplus) const {
 double CulvertEnd::let_in() const {
   const Signal& here = state_.said;
   const Signal& there = state_.heard;
-  if (there.kind == Signal::kNone || here.depth == 0) return 0;
+  if (there.kind == Signal::kNone) return 0;
   const double floor = culvert_.invert.value_or(std::max(here.bed, there.bed));
   const auto [inlet, conductance, area] = capacity_of(culvert_, here.bed - floor + here.depth);
   if (inlet == 0) return 0;

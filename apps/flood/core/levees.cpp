@@ -165,16 +165,20 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
       all.back().crests.push_back(crest);
     }
   }
+  std::vector<int> faces(problem.levees.size());
+  for (const Drawn& one : all) ++faces[one.levee];
   const auto place = [](const CellFace& at) { return std::tuple(at.row, at.column, at.is_south); };
   std::ranges::stable_sort(all, {}, [&](const Drawn& one) {
     return std::pair(place(one), problem.levees[one.levee].gate ? -kWall : -one.height());
   });
   std::vector<Levees::Piece> pieces;
   for (auto next = all.begin(); next != all.end();) {
-    // A gate stands in the levees that it lies along, and must not open one that it meets.
+    // A gate stands in the levees that it lies along, and must not open one that it meets, unless
+    // it has no other face. Shut, it stands in any case.
     const auto end =
         std::find_if(next, all.end(), [&](const Drawn& one) { return place(one) != place(*next); });
-    if (problem.levees[next->levee].gate) {
+    const auto gate = problem.levees[next->levee].gate ? std::optional(next->levee) : std::nullopt;
+    if (gate && faces[*gate] > 1) {
       const auto met = std::find_if(next, end, [&](const Drawn& one) {
         return !problem.levees[one.levee].gate &&
                !lie_along(one.crests[0].segment, next->crests[0].segment);
@@ -183,7 +187,7 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
     }
     Drawn& kept = *next++;
     Levees::Piece& piece = pieces.emplace_back(Levees::Piece{kept.crests[0].face});
-    if (problem.levees[kept.levee].gate) piece.gate = kept.levee;
+    piece.gate = gate;
     for (Crest crest : kept.crests) {
       crest.face = piece;
       add_parts(problem, crest, kept.levee, piece);
@@ -191,7 +195,7 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
     for (; next != end; ++next) {
       if (problem.levees[next->levee].gate) continue;
       for (Crest crest : next->crests) {
-        if (!piece.gate && crest.height - std::abs(crest.rise) / 2 < kept.height())
+        if (gate != kept.levee && crest.height - std::abs(crest.rise) / 2 < kept.height())
           std::tie(crest.height, crest.rise) = std::pair(std::max(crest.height, kept.height()), 0);
         crest.face = next->crests[0].face;
         for (const Crest& beside : parts_beside(crest, kept.crests)) {

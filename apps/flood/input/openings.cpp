@@ -1,5 +1,7 @@
 #include "input/openings.hpp"
 
+#include <fmt/format.h>
+
 #include <numbers>
 
 #include "core/stairs.hpp"
@@ -8,7 +10,8 @@
 namespace flood {
 namespace {
 
-constexpr double kWidestMiss = 0.1;  // m. Ends that are so near are meant to meet
+// In m. Ends that are so near are meant to meet.
+double widest_miss(double cell_size) { return std::clamp(cell_size / 4, 0.1, 1.0); }
 
 // The last segments of the lines that no other goes on from. Each runs towards its end. They come
 // in the order of those ends' rows.
@@ -36,22 +39,28 @@ bool face_each_other(const Segment& one, const Segment& other) {
   return less >= 0 && more >= length_of(gap) / std::numbers::sqrt2;
 }
 
-// None if another line stands in the gap.
+bool share_end(const Segment& one, const Segment& other) {
+  return std::ranges::any_of(one, [&](const GridPoint& end) {
+    return length_of({end, other[0]}) == 0 || length_of({end, other[1]}) == 0;
+  });
+}
+
+// None if another line stands in the gap, or has one of its faces too.
 std::vector<Crest> crests_in(const Segment& gap, const CrestsByCorner& levees, const Window& grid) {
   std::vector<Crest> crests;
   for (Crest crest : crests_along(gap, 0, 0, 0, grid)) {
     if (levees.covers(point_on(crest.drawn, 0.5))) return {};
     if (crest.is_beside_last) {
       const Crest* const host = levees.host_of(crest);
-      if (!host) return {};
+      if (!host || !share_end(host->segment, gap)) return {};
       crest.face = host->face;
-    } else {
-      const Window cells = crest.face.both_cells();
-      const GridPoint corner{static_cast<double>(crest.face.row + 1),
-                             static_cast<double>(crest.face.column + 1)};
-      const auto has_face = [&](const Crest* one) { return one->face.both_cells() == cells; };
-      if (std::ranges::any_of(levees.around(corner), has_face)) return {};
     }
+    const GridPoint corner{static_cast<double>(crest.face.row + 1),
+                           static_cast<double>(crest.face.column + 1)};
+    const auto lines = std::ranges::count_if(levees.around(corner), [&](const Crest* one) {
+      return !one->is_beside_last && one->face.both_cells() == crest.face.both_cells();
+    });
+    if (lines > (crest.is_beside_last ? 1 : 0)) return {};
     crest.height = -kWall;
     crest.is_narrow = true;
     if (is_within(crest.face, grid)) crests.push_back(crest);
@@ -82,7 +91,7 @@ std::vector<Crest> openings_between_levees(const Problem& problem) {
     if (is_taken[one] || is_taken[other]) continue;
     is_taken[one] = is_taken[other] = 1;
     for (Crest crest : crests_in({ends[one][1], ends[other][1]}, levees, problem.grid())) {
-      if (length * problem.cell_size <= kWidestMiss) {
+      if (length * problem.cell_size <= widest_miss(problem.cell_size)) {
         if (crest.is_beside_last) continue;
         crest.length = 0;
       }
@@ -90,6 +99,21 @@ std::vector<Crest> openings_between_levees(const Problem& problem) {
     }
   }
   return openings;
+}
+
+std::vector<std::string> notices_of_openings(const Problem& problem, const Placement& map) {
+  std::vector<std::string> notices;
+  for (const Crest& crest : problem.openings) {
+    const double cells = length_of(crest.segment);
+    if (crest.length == 0 || cells >= 1) continue;
+    const GridPoint middle = point_on(crest.segment, 0.5);
+    std::string notice = fmt::format(
+        "water can pass a gap of {:.3g} m between two levees at x = {:.10g}, y = {:.10g}. If "
+        "there is none, join their ends.",
+        cells * problem.cell_size, map.x(middle.column), map.y(middle.row));
+    if (notices.empty() || notices.back() != notice) notices.push_back(std::move(notice));
+  }
+  return notices;
 }
 
 }  // namespace flood

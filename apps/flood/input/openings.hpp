@@ -1,10 +1,14 @@
 #pragma once
 
 #include "core/problem.hpp"
+#include "input/terrain.hpp"
 
 namespace flood {
 
 // As Problem has them: the narrow gaps between two ends of levees that face each other.
 std::vector<Crest> openings_between_levees(const Problem& problem);
+
+// One for each that is narrower than a cell, and so may be a slip that no map shows.
+std::vector<std::string> notices_of_openings(const Problem& problem, const Placement& map);
 
 }  // namespace flood

@@ -201,6 +201,9 @@ class Reader {
     }
     fit_junctions(problem_.levees);
     problem_.openings = openings_between_levees(problem_);
+    if (!problem_.openings.empty())
+      std::ranges::copy(notices_of_openings(problem_, terrain().placement()),
+                        std::back_inserter(scenario_.notices));
     each("culvert",
          {"from", "to", "diameter", "width", "height", "length", "invert", "flap", "loss",
           "manning", "name"},

@@ -175,11 +175,16 @@ float highest_ground(const Field& bed, const Window& cells) {
   return heights.empty() ? -kWall : std::ranges::max(heights);
 }
 
-// A small box on an oblique dike may hold the centre of none of its cells. It then moves by a cell.
+// A small box on an oblique dike may hold the centre of none of its cells. It then moves onto one
+// that it reaches into.
 std::optional<Breach> on_dike(const Breach& breach, float least_top, const Problem& problem) {
   if (opens_dike(breach, least_top, problem)) return breach;
   if (breach.cells.size() > 4 || highest_ground(problem.bed, breach.cells) >= least_top)
     return std::nullopt;
+  const auto& [first, last] = *breach.box;
+  const Window reached{
+      static_cast<Index>(std::floor(first.row)), static_cast<Index>(std::floor(first.column)),
+      static_cast<Index>(std::ceil(last.row)), static_cast<Index>(std::ceil(last.column))};
   for (const Edge way : {Edge::kNorth, Edge::kEast, Edge::kSouth, Edge::kWest}) {
     Breach moved = breach;
     moved.cells = breach.cells.shifted(rows_toward(way), columns_toward(way));
@@ -187,7 +192,9 @@ std::optional<Breach> on_dike(const Breach& breach, float least_top, const Probl
       corner.row += static_cast<double>(rows_toward(way));
       corner.column += static_cast<double>(columns_toward(way));
     }
-    if ((moved.cells & problem.grid()) == moved.cells && opens_dike(moved, least_top, problem))
+    if ((moved.cells & problem.grid()) == moved.cells &&
+        highest_ground(problem.bed, moved.cells & reached) >= least_top &&
+        opens_dike(moved, least_top, problem))
       return moved;
   }
   return std::nullopt;
@@ -197,16 +204,20 @@ std::optional<Breach> on_dike(const Breach& breach, float least_top, const Probl
 // height. That opens in whole cells, so the crests on them must too, and flanks give the length.
 void fit_gap(Breach& breach, const Problem& problem) {
   float crest = -kWall;
+  float ground = -kWall;  // under the levee
   bool is_cut = false;
   for (const Levee& levee : problem.levees) {
     for (const Crest& one : levee.crests) {
       const auto [from, to] = gap_in(one, breach);
       is_cut |= breach.takes(one.face);
-      if (from < to || breach.takes(one.face)) crest = std::max(crest, one.height);
+      if (from >= to && !breach.takes(one.face)) continue;
+      crest = std::max(crest, one.height);
+      ground = std::max(ground, highest_ground(problem.bed, one.face.both_cells()));
     }
   }
-  if (auto placed =
-          crest > -kWall ? on_dike(breach, (crest + breach.bottom) / 2, problem) : std::nullopt) {
+  const float least_top = (crest + breach.bottom) / 2;
+  if (auto placed = ground > least_top && crest > -kWall ? on_dike(breach, least_top, problem)
+                                                         : std::nullopt) {
     breach = std::move(*placed);
     breach.flanks = flanks_in_terrain(breach, problem);
     for (Crest& flank : breach.flanks) flank.height = std::max(flank.height, crest);

@@ -273,7 +273,7 @@ def test_a_gap_that_no_map_would_show_is_named(lab):
     assert "gap of 3 m between two levees at x = 300, y = 201.5" in out.outcome.stderr
 
 
-@pytest.mark.parametrize("draw", range(8))
+@pytest.mark.parametrize("draw", range(12))
 @pytest.mark.parametrize("neighbour", ["quay", "guide walls", "bank with a gap"])
 def test_a_low_levee_makes_no_hole_in_a_dike_or_a_shut_gate(lab, neighbour, draw):
     angle, offset, first = lab.angle(True, 0, 360), lab.pick(-12, 12), lab.pick(-30, 30)
@@ -289,7 +289,7 @@ def test_a_low_levee_makes_no_hole_in_a_dike_or_a_shut_gate(lab, neighbour, draw
         "quay": dict(weir=[dike | {"crest": shut}], levee=[line(1, (-100, first), (100, first))]),
         "guide walls": dict(weir=[line(shut, (0, first), (0, first + 50))], levee=[dike, *walls]),
         "bank with a gap": dict(
-            levee=[dike] + [line(1, (behind, first + b), (behind, 30 * b)) for b in (-4, 4)]
+            levee=[dike] + [line(1, (behind, first + b), (behind, 100 * b)) for b in (-1.5, 1.5)]
         ),
     }[neighbour]
     sea = [{"mask": 1.0 * (along < -60), "level": 2}]

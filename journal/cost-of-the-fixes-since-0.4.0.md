@@ -53,6 +53,7 @@ Some fixes cost availability:
 
 Single runs on a busy host show larger costs:
 
+- A small `write` that appends or overwrites waits for the agent. It takes about 45 µs, from 1 to 3.
 - MPI steps whose ranks talk in turn take about twice as long, since pacing is deleted.
 - 600,000 flushed lines of an MPI program take 8 s, from 4. A hundred commands that append to a log of 70 MB take 24 s, from 7.
 - A Python superstep with an inner loop looks at all writeable data. Beside 100,000 dicts that takes 110 ms. Beside a constant GiB it takes 45 µs, from 20, but 240 ms without Linux 6.7 and `userfaultfd`.

@@ -6,7 +6,7 @@
 
 **Cause.** Standard streams were never led from a shadow to their file, since a shell may have opened them for several processes. So the way back emptied the file itself.
 
-**Fix.** A standard stream that the worker's own process has opened, by `freopen` or `dup2`, counts as any other stream. A descriptor that has first gone through `dup` is not recognized, and still loses its rows.
+**Fix.** A standard stream that the worker's own process has opened, by `freopen` or `dup2`, counts as any other stream. [One way is left](restart-empties-a-standard-stream-that-went-through-dup.md).
 
 **Cost.** None.
 

@@ -125,10 +125,14 @@ def test_a_stream_goes_on_although_the_supersteps_change_their_folder(interrupt,
 REDIRECTIONS = {
     "freopen": '_c.freopen(b"rows", b"w", ctypes.c_void_p.in_dll(_c, "stdout"))',
     "dup2": '_file = open("rows", "w"); os.dup2(_file.fileno(), 1); _file.close()',
+    "dup": '_file = open("rows", "w"); os.dup2(os.dup(_file.fileno()), 1); _file.close()',
 }
+DUP_HIDES = pytest.mark.xfail(
+    strict=True, reason="restart-empties-a-standard-stream-that-went-through-dup"
+)
 
 
-@pytest.mark.parametrize("way", REDIRECTIONS)
+@pytest.mark.parametrize("way", ["freopen", "dup2", pytest.param("dup", marks=DUP_HIDES)])
 def test_a_redirected_standard_output_goes_on_from_a_save(interrupt, tmp_path, way):
     opening = f"_c = ctypes.CDLL(None); {REDIRECTIONS[way]}"
     result = interrupt("crash", opening, '_c.puts(b"%d" % step.number)', "_c.fflush(None)")

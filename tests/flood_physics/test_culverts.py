@@ -147,3 +147,23 @@ def test_a_culvert_that_could_take_more_than_its_ditch_brings_is_steady(lab, cel
         culvert=[ends | {"width": width, "height": 1.5, "invert": -0.245 * cell - sunk}],
     )
     check([small("swing", np.ptp(out.structure("culvert 1").values[-200:]), 0.1), conserved(out)])
+
+
+@pytest.mark.parametrize("cell", [2, 5])
+def test_a_sluice_in_the_cells_of_a_running_pump_is_steady(lab, cell):
+    grid = Grid(30, 15, cell)
+    x, y = grid.x / cell - 15, grid.y / cell - 7.5
+    ends = {"from": [11.5 * cell, 7.5 * cell], "to": [18.5 * cell, 7.5 * cell]}
+    out = lab.run(
+        grid,
+        terrain=np.where((abs(x) < 2) | (abs(y) > 1.2), 9.0, 0),
+        manning=0.025,
+        initial_level=1.2,
+        duration=1500 * cell,
+        gauge_every=1.7 * cell,
+        inflow=[dict(x=2.5 * cell, y=7.5 * cell, radius=cell, discharge=5)],
+        level=[dict(edge="east", level=1.2)],
+        culvert=[ends | dict(width=2, height=1.5, flap=True)],
+        pump=[ends | dict(discharge=4)],
+    )
+    assert out.structure("culvert 1").values[-200:] == pytest.approx(1, abs=0.15)

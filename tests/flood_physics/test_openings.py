@@ -308,3 +308,22 @@ def test_a_breach_stays_in_its_levee_beside_a_dike_of_the_terrain(lab):
         breach=[{"box": [240, 140, 265, 170], "start": 0, "duration": 60, "bottom": 0}],
     )
     assert out.depth[GRID.x == 262.5].any() and not out.depth[GRID.x > 275].any()
+
+
+@pytest.mark.parametrize("degrees", range(5, 360, 20))
+def test_an_open_gate_makes_no_hole_in_a_shut_barrier_that_it_meets(lab, degrees):
+    angle = np.radians(degrees)
+    along = GRID.axes(angle)[0] - 7
+    gate, barrier = (
+        [point(GRID, angle, 7 + ahead, aside) for ahead, aside in ends]
+        for ends in ([(-100, 11), (0, 11)], [(0, -900), (0, 900)])
+    )
+    out = lab.run(
+        GRID,
+        terrain=0 * along,
+        manning=0.03,
+        duration=300,
+        level=[dict(mask=1.0 * (along < -60), level=2)],
+        weir=[dict(points=gate, crest=OPEN), dict(points=barrier, crest=Series([0, 9000], [5, 5]))],
+    )
+    assert out.depth[along > 40].max() == 0

@@ -63,7 +63,8 @@ void CulvertEnd::sense(float bed, const WaterView& old, Index row, Index column)
 // and heaps it up at an outlet. This is how far the water around stands above that cell's.
 float CulvertEnd::head_around(const WaterView& old, Index row, Index column) const {
   const float depth = *old.depth.at(row, column);
-  if (depth == 0) return 0;
+  // A pump's current would pass for its own, and so feed its flow.
+  if (depth == 0 || at_.is_beside_pump) return 0;
   const float gain = (*old.east.at(row, column - 1) - *old.east.at(row, column)) +
                      (*old.south.at(row - 1, column) - *old.south.at(row, column));
   const auto [out, in] = std::minmax(

@@ -16,6 +16,7 @@ class CulvertEnd {
     double round_trip_steps = 0;
     double step = 0;  // s
     double cell_size = 0;
+    bool is_beside_pump = false;
   };
 
   // `state` must outlive it, and has not yet been changed in this step.

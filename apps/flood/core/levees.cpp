@@ -193,7 +193,11 @@ std::vector<Levees::Piece> highest_pieces(const Problem& problem) {
       add_parts(problem, crest, kept.levee, piece);
     }
     for (; next != end; ++next) {
-      if (problem.levees[next->levee].gate) continue;
+      if (problem.levees[next->levee].gate) {
+        if (next->levee != gate && !lie_along(next->crests[0].segment, kept.crests[0].segment))
+          piece.met_gates.push_back(next->levee);
+        continue;
+      }
       for (Crest crest : next->crests) {
         if (gate != kept.levee && crest.height - std::abs(crest.rise) / 2 < kept.height())
           std::tie(crest.height, crest.rise) = std::pair(std::max(crest.height, kept.height()), 0);
@@ -253,6 +257,8 @@ float Levees::crest_of(const Piece& piece, const Part& part, const Nodes& nodes,
   float crest = part.height;
   if (piece.gate)
     crest = std::max(crest, static_cast<float>(problem_.levees[*piece.gate].gate->at(time)));
+  for (const std::size_t gate : piece.met_gates)
+    crest = std::max(crest, static_cast<float>(problem_.levees[gate].gate->at(time)));
   for (const std::size_t breach : part.breaches)
     crest = breaches_.lowered(breach, piece, crest, nodes, time);
   return crest;

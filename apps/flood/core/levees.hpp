@@ -27,6 +27,7 @@ class Levees {
     float length = 0;                 // of them all, in cells
     bool is_flank = false;            // then that length is at least 1
     bool is_narrow = false;  // it is a weir even where all its parts are down to the ground
+    std::vector<std::size_t> met_gates;  // that cross `gate` here, and count as it does
   };
 
   explicit Levees(const Problem& problem);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "core/culvert_end.hpp"
 #include "core/grains.hpp"
@@ -56,8 +57,16 @@ std::vector<Pipes::End> ends_of(const Problem& problem) {
     }
   }
   std::map<std::pair<Index, Index>, double> in_cell;
-  for (const Pipes::End& end : ends) ++in_cell[{end.row, end.column}];
-  for (Pipes::End& end : ends) end.crowd = in_cell[{end.row, end.column}];
+  std::set<std::pair<Index, Index>> pumped;
+  for (const Pipes::End& end : ends) {
+    ++in_cell[{end.row, end.column}];
+    if (std::holds_alternative<Pump>(problem.pipes[end.pipe].kind))
+      pumped.emplace(end.row, end.column);
+  }
+  for (Pipes::End& end : ends) {
+    end.crowd = in_cell[{end.row, end.column}];
+    end.is_beside_pump = pumped.contains({end.row, end.column});
+  }
   return ends;
 }
 
@@ -102,8 +111,10 @@ NodeState Pipes::step_end(const End& end, const Tick& tick, NodeState state, flo
   double flow = 0;
   if (const auto* culvert = std::get_if<Culvert>(&pipe.kind)) {
     const double round_trip_steps = 2 * static_cast<double>(end.delay + 2);
-    CulvertEnd mouth(*culvert,
-                     {share, end.crowd, round_trip_steps, tick.length, problem_.cell_size}, state);
+    CulvertEnd mouth(
+        *culvert,
+        {share, end.crowd, round_trip_steps, tick.length, problem_.cell_size, end.is_beside_pump},
+        state);
     mouth.sense(bed, old, end.row, end.column);
     give(mouth.more_let_out(), mouth.room(depth - old_depth));
     // What is sent back must be let out, so no other water may go with it.

@@ -16,7 +16,8 @@ class Pipes {
     std::size_t node = 0;
     std::size_t pipe = 0;
     Index delay = 1;
-    double crowd = 1;  // the ends in its cell
+    double crowd = 1;             // the ends in its cell
+    bool is_beside_pump = false;  // which is one of them
 
     bool is_first() const { return node % 2 == 0; }
   };

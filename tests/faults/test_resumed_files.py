@@ -223,3 +223,35 @@ def test_a_log_may_be_rotated_to_one_name(site):
     site.cut_power(ROTATING.format((1, 5), 'os.rename("log", "log.old")'))
     site.finish()
     assert site.rows("log.old") == ["2", "3", "4", "5"]
+
+
+@pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
+def test_an_array_is_appended_once(site):
+    site.cut_power(
+        """
+    import numpy, sys
+    if (n, rank) == (None, 0):
+        sys._table = open("table", "ab")
+    elif rank == 0:
+        numpy.uint8([n]).tofile(sys._table)
+"""
+    )
+    site.finish()
+    assert (site.out / "table").read_bytes() == bytes(range(10))
+
+
+@pytest.mark.xfail(strict=True, reason="restart-fails-if-an-old-log-is-renamed-before-the-loops")
+def test_an_old_log_may_be_renamed_before_the_loops(site):
+    site.cut_power(
+        """
+    import sys
+    if (n, rank) == (None, 0):
+        if os.path.exists("table"):
+            os.rename("table", "table.old")
+        sys._table = open("table", "w", 1)
+    if rank == 0:
+        print(n, file=sys._table)
+"""
+    )
+    site.finish()
+    assert site.rows() == ROWS

@@ -216,3 +216,14 @@ None of these was run again.
 | 94102, twin | not checked | A mistake in the new program |
 
 It was a mistake to run more than two histories at once on three cores. It gave fewer verdicts, and doubtful ones.
+
+## An independent record at `e468268c`
+
+A model that had not seen the fixes wrote this campaign, whose scripts are not in the repository. It ran the forecast, stencils, arrays, MPI and files for twelve minutes, on seeds from 840000.
+Five habits of its program of files were left out, since they had met bugs before. Of 83 seeds, 79 were right, through over 500 faults and 99 resumes.
+
+| seed | outcome |
+|---|---|
+| 840008 | All results were right, but an empty draft, which the program renames, was left beside them. Stops, drains, crashes and changes of size came before. Not traced |
+| 840044 | A host whose disk gave errors could not write `control/tls/authority.pem`. That halted a resume, and later made a host say that the finished job had halted. Not traced |
+| 840025, 840046 | Forecasts on slow disks ran out of time, with no verdict |

@@ -19,3 +19,8 @@ Each of the four relied on something that 0.4.0 no longer does. With these chang
 ## What we learnt
 
 A reproducer that needs a faulty program goes stale when the runtime learns to run that program rightly. Three of the four said so, since they check their own set-up. The other reported a bug that was none.
+
+## At `b91d5423`
+
+Of 430 scripts, 424 said right on a host with a load of over 100. Two more did on a quiet one, with twelve cores: `crash-in-every-pod-chokes-the-store-for-minutes` and `one-line-after-many-observed-values-evicts-sound-machines`. Under the load, one was late and the other lost two sound machines.
+Three show an open bug: the oblique ditch, the kept local, and the MPI stop. The compiler now refuses the program of `fortran-assumed-size-array-counts-as-empty`.

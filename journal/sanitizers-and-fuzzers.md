@@ -97,3 +97,11 @@ Ten fuzzers ran on three shared cores. `fuzz_scenario` found that a grid with on
 
 After further changes to the readers, five ran again for ten minutes each at idle priority on a busy host, and found nothing. `fuzz_logs`, which now also reads an agent's notes on
 changed files, saw 482,000 inputs, `fuzz_codec` 997,000, `fuzz_record` 77,000, `fuzz_scenario` 36,000 and `fuzz_flood_text` 32,000.
+
+## Fuzzers at `e468268c`
+
+All 20 ran at once on 20 cores, from the seeds in `tests/fuzz`. Nineteen ran their ten minutes and found nothing, in 10,718 to 9.2 million inputs each.
+
+`fuzz_flood_text` stopped after two minutes, and that is open, with no test. For a time such as `98:00:GMT`, which has no digits for its seconds, a NaN is cast to an integer in `<chrono>`, probably by the date library's parser. This gives its input:
+
+    echo I/8BAAAAAAAAL3MKZGFhbHVlCjMxLjEyLjIwMjM7OTg6MDA6R01UOzEsNQowMi4wLTEuMjAyNDsxODowMDtHTVQ7Mgo= | base64 -d

@@ -3,6 +3,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "code_files.hpp"
 #include "holding.hpp"
 #include "loop.hpp"
 #include "polder/binding.hpp"
@@ -276,6 +277,7 @@ void bind_zarr(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   polder::core::read_kinds = polder::core::kAllReadKinds;
   polder::core::flush_before_saves(flush_files);
+  report_code_files();
   py::register_exception<UsageError>(module, "Error", PyExc_RuntimeError);
   py::class_<Worker> worker(module, "Worker");
   worker.def(py::init<>());

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -98,12 +99,18 @@ def test_an_edit_of_a_mapped_file_is_noticed(model):
     model.expect_refusal("rain")
 
 
-INHERITED = pytest.mark.xfail(strict=True, reason="edit-of-a-lent-input-passes-for-the-jobs-own")
-
-
-@pytest.mark.parametrize("command", ["", pytest.param("os.system('true')", marks=INHERITED)])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "",
+        "os.system('true')",
+        "_child = subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[_file])",
+        "_child = subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[_file], env={})",
+    ],
+    ids=["alone", "child has ended", "child holds it", "unheard child holds it"],
+)
 def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model, command):
-    reading = f"_file = libc.fileno(libc.fopen(b'rain', b'r+'))\n{command}"
+    reading = f"import subprocess\n_file = libc.fileno(libc.fopen(b'rain', b'r+'))\n{command}"
     edit_while_the_job_reads(model, f"{reading}\nrate = lambda: int(os.pread(_file, 1, 0))")
     model.expect_refusal("rain")
 
@@ -176,6 +183,7 @@ WRITERS = (
     STREAMS
     + """
 import mmap, subprocess
+WRITE = "import os; os.write(%d, b'1')"
 def to_stream(stream, put=lambda to: libc.fputc(49, to)):
     put(stream), libc.fclose(stream)
 def by(put):
@@ -195,6 +203,8 @@ _writers = [
     lambda file, name: to_stream(libc.fopen(name.encode(), b"r+")),
     lambda file, name: subprocess.run(["printf", "1"], stdout=file),
     lambda file, name: spawn(file),
+    lambda file, name: subprocess.run(["bash", "-c", f"printf 1 >&{file}"], pass_fds=[file]),
+    lambda file, name: subprocess.run([sys.executable, "-c", WRITE % file], pass_fds=[file]),
     lambda file, name: np.array([49], np.uint8).tofile(open(file, "r+b", closefd=False)),
     by(lambda to: libc.fwrite(b"1", 1, 1, to)),
     by(lambda to: libc.fputs(b"1", to)),
@@ -226,6 +236,38 @@ def rate():
     model.start(WRITERS + body, *(names if place == "arguments" else ()))
     wait_until_whole(model.job, without=model.lose_a_machine())
     model.stop()
+    model.run()
+    model.expect_first_version()
+
+
+TOOL = """
+#include <stdio.h>
+int main(int count, char** words) { return fgetc(fopen(words[1], "r")) - '0'; }
+"""
+
+
+@pytest.mark.parametrize(
+    "start, name, size",
+    [
+        ("subprocess.call(['./tool', NAME])", "rain", 1),
+        ("os.system('./tool ' + NAME) >> 8", "feed/rain", 1),
+        ("os.waitpid(os.posix_spawnp('tool', ['t', NAME], os.environ), 0)[1] >> 8", "rain", LARGE),
+        ("int(subprocess.check_output(['head', '-c1', NAME], env={}))", "feed/rain", LARGE),
+    ],
+    ids=["static", "in a shell", "in PATH", "without variables"],
+)
+def test_a_tool_that_gets_no_copy_reads_no_other_version(model, start, name, size):
+    model.write("tool.c", TOOL)
+    subprocess.run(["cc", "-static", "tool.c", "-o", "tool"], cwd=model.folder, check=True)
+    model.environment = {"PATH": f"/nowhere:{model.folder}:{os.environ['PATH']}"}
+    model.write(name, "1" * size)
+    body = f"import subprocess\nNAME = {name!r}\njob.input({name.split('/')[0]!r})"
+    model.start(f"{body}\nrate = lambda: {start}")
+    model.write("draft", "2" * size)
+    (model.folder / "draft").rename(model.folder / name)
+    model.finish()
+    model.expect_refusal(name)
+    model.write(name, "1" * size)
     model.run()
     model.expect_first_version()
 

@@ -178,10 +178,7 @@ def test_a_worker_that_cannot_be_given_copies_is_refused(model):
     model.expect_refusal("model.py")
 
 
-ZIP = pytest.mark.xfail(strict=True, reason="restarted-worker-loads-an-edited-compiled-module")
-
-
-@pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", pytest.param("zip", marks=ZIP)])
+@pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", "zip"])
 def test_a_module_that_is_not_loaded_from_its_source_keeps_its_version(model, form):
     source = model.folder / ("river.py" if form == "unchecked bytecode" else "source/river.py")
 
@@ -200,3 +197,42 @@ def test_a_module_that_is_not_loaded_from_its_source_keeps_its_version(model, fo
     build(2)
     model.lose_a_machine()
     model.expect_first_version()
+
+
+ARCHIVES = {
+    "by its importer": "from zipimport import zipimporter as _of\n"
+    "rate = _of('a.bundle').load_module('river').rate",
+    "before Polder": "from river import rate",
+    "run by its path": "import runpy\nrate = runpy.run_path('a.bundle')['rate']",
+}
+
+
+@pytest.mark.parametrize("way", ARCHIVES)
+def test_a_zip_file_of_any_name_keeps_its_version(model, way):
+    def build(rate):
+        with zipfile.ZipFile(model.folder / "a.bundle", "w") as archive:
+            for name in "river.py", "__main__.py":
+                archive.writestr(name, f"rate = lambda: {rate}")
+
+    build(1)
+    early = (
+        "import sys; sys.path.append('a.bundle'); import river, runpy; runpy.run_path('model.py')"
+    )
+    wrapper = ["bash", "-c", f'exec "${{@:1:$#-1}}" -c "{early}"', "sh"]
+    model.start(ARCHIVES[way], wrapper=wrapper if way == "before Polder" else ())
+    build(2)
+    model.lose_a_machine()
+    model.expect_first_version()
+
+
+def test_a_job_may_import_a_zip_file_that_it_writes(model):
+    body = """
+        import zipfile
+        with zipfile.ZipFile(f"{job.rank}.zip", "w") as _archive:
+            _archive.writestr("river.py", f"rate = lambda: 1  # {os.getpid()}")
+        sys.path.append(f"{job.rank}.zip")
+        from river import rate
+    """
+    model.start(body)
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    assert "has changed" not in model.expect_first_version().stderr

@@ -49,7 +49,9 @@ class Checker {
   void check_arguments() { arguments_.judge(ledger_); }
 
   // Whether those two have anything to do before a line is printed.
-  bool has_files_to_check() const { return held_.has_data() || !unwatched_.empty(); }
+  bool has_files_to_check() const {
+    return held_.has_data() || !unwatched_.empty() || has_unheard_reader_;
+  }
   bool has_arguments_to_check() const { return arguments_.has_doubts(); }
 
   const Names& names() const { return names_; }
@@ -75,6 +77,9 @@ class Checker {
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                   bool checks_listing);
 
+  bool is_named(const std::string& name) const {
+    return arguments_.contains(name) || declared_.contains(name);
+  }
   bool can_copy(const Record& record) const;
   std::optional<std::uint64_t> hold(const std::string& name, const std::string& path);
   void note_flag(const std::string& name);
@@ -100,6 +105,7 @@ class Checker {
   void forget_versions(const std::string& name);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
+  void check_by_name(Check check);
   bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
 
@@ -108,6 +114,7 @@ class Checker {
   void refuse_if_new(const std::string& module) const;
   std::optional<Answer> note_script(const std::string& name, const Process& process);
   void note_if_compiled(const std::string& name);
+  void note_imported(const std::string& name);
   void list_code(const std::string& folder);
   void load(const std::string& path, std::optional<std::string> role, const Question& question);
   std::optional<std::string> role_of_library(const input_socket::Request& request) const;
@@ -122,7 +129,6 @@ class Checker {
   Answer update(const std::string& name, const Question& question);
   Answer update_copy(const std::string& name, const Question& question);
   Answer lend(const std::string& name, bool to_a_mapping);
-  Answer lend_to_child(pid_t process);
   bool write_same_file(const std::string& name);  // whether that was opened as an input
   std::vector<std::string> closed_files();
   void watch_log(const std::string& name);  // if it is a database
@@ -149,6 +155,7 @@ class Checker {
   std::set<std::string> declared_;
   std::map<std::string, std::string> changed_folders_;
   std::set<std::string> unwatched_;  // inputs that are read with no word of when
+  bool has_unheard_reader_ = false;  // and so may be any other
   std::map<std::string, Opened> opened_;
   std::map<std::string, Survey> surveys_;  // that are under way
   std::size_t noted_versions_ = 0;

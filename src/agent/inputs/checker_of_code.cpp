@@ -60,6 +60,10 @@ void Checker::note_if_compiled(const std::string& name) {
     note_file(name, Kind::kCode, !is_installed(name));
 }
 
+void Checker::note_imported(const std::string& name) {
+  if (!find(name)) note_file(name, Kind::kCode, !is_installed(name));
+}
+
 void Checker::list_code(const std::string& folder) {
   if (find(kModulesIn + folder)) {
     const std::optional<std::string> gone = find_vanished(ledger_, folder);

@@ -1,8 +1,8 @@
 // The checker's part for files that are opened to read and write, as Fortran, SQLite and
 // numpy.memmap do merely to read them. Such a file is an input until the job writes to it, and a
-// worker says so before it does. It cannot once the file is *lent* to a mapping, a child or
-// `stdout`. A change in place is then taken for the job's own, until the run has ended in order. Of
-// a file that is only mapped, that holds for stores alone.
+// process says so before it does. It cannot once the file is *lent* to a mapping or to `stdout`. A
+// change in place is then taken for the job's own, until the run has ended in order. Of a file that
+// is only mapped, that holds for stores alone.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -46,20 +46,12 @@ std::uint64_t number_on_this_host(const FileStamp& file) {
       fmt::format("{} {} {}", this_host(), file.inode, nanoseconds_of(file.born)));
 }
 
-// The link's folder has a twin that describes each descriptor.
-bool closes_at_exec(const fs::path& link) {
-  std::ifstream facts(link.parent_path().parent_path() / "fdinfo" / link.filename());
-  int flags = 0;
-  for (std::string word; facts >> word && word != "flags:";) continue;
-  return facts >> std::oct >> flags && (flags & O_CLOEXEC) != 0;
-}
-
-std::set<std::string> files_open_in(pid_t process, bool only_for_a_child = false) {
+std::set<std::string> files_open_in(pid_t process) {
   std::set<std::string> files;
   std::error_code gone;
   for (fs::directory_iterator at(fmt::format("/proc/{}/fd", process), gone), end; at != end;
        at.increment(gone)) {
-    if (!only_for_a_child || !closes_at_exec(*at)) files.insert(fs::read_symlink(*at, gone));
+    files.insert(fs::read_symlink(*at, gone));
   }
   return files;
 }
@@ -185,15 +177,6 @@ Answer Checker::lend(const std::string& name, bool to_a_mapping) {
     note(loan, std::move(record));
   }
   return {.needs_store = true};
-}
-
-Answer Checker::lend_to_child(pid_t process) {
-  Answer answer;
-  if (updated_.empty()) return answer;
-  for (const std::string& file : files_open_in(process, true)) {
-    if (updated_.contains(file)) answer.needs_store |= lend(updated_.at(file), false).needs_store;
-  }
-  return answer;
 }
 
 // By another hard link.

@@ -15,7 +15,7 @@ namespace polder {
 
 // What a worker inherits. The numbers are clear of those that a wrapping shell script would use.
 inline constexpr const char* kChannelVariable = "POLDER_CHANNEL";
-inline constexpr std::string_view kChannelVersion = "7";
+inline constexpr std::string_view kChannelVersion = "8";
 inline constexpr int kArenaFd = 100;
 // One socket for each direction: on a shared one, the agent's read would wake the waiting worker.
 inline constexpr int kToWorkerFd = 101;

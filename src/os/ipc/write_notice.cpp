@@ -1,6 +1,5 @@
 #include "os/ipc/write_notice.hpp"
 
-#include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -91,30 +90,6 @@ const char* collected_folder() {
   return folder != nullptr && folder[0] != '\0' ? folder : nullptr;
 }
 
-bool has_variable(char* const* environment, const char* name) {
-  for (; environment != nullptr && *environment != nullptr; ++environment) {
-    if (std::strncmp(*environment, name, std::strlen(name)) == 0) return true;
-  }
-  return false;
-}
-
-bool is_static(const char* program) {
-  const int file = open_unheard(AT_FDCWD, program, O_RDONLY | O_NONBLOCK);
-  if (file < 0) return false;
-  const auto read = [&](auto& part, std::uint64_t offset) {
-    return ::syscall(SYS_pread64, file, &part, sizeof part, offset) == sizeof part;
-  };
-  Elf64_Ehdr head{};
-  bool has_no_loader = read(head, 0) && std::memcmp(head.e_ident, ELFMAG, SELFMAG) == 0;
-  for (std::uint64_t at = 0; has_no_loader && at < head.e_phnum; ++at) {
-    Elf64_Phdr segment{};
-    has_no_loader =
-        !read(segment, head.e_phoff + at * sizeof segment) || segment.p_type != PT_INTERP;
-  }
-  ::close(file);
-  return has_no_loader;
-}
-
 bool has_listener() {
   return ::syscall(SYS_faccessat, AT_FDCWD, std::getenv(kPipeVariable), F_OK) == 0;
 }
@@ -152,17 +127,12 @@ void tell_of_removal(int folder, const char* path) {
   tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
 }
 
-void tell_of_program(const char* path, char* const* environment) {
+void tell_of_unheard_program() {
   if (collected_folder() == nullptr) return;
-  const int error = errno;
-  if (!has_variable(environment, kPipeVariable) || !has_variable(environment, "LD_PRELOAD=") ||
-      is_static(path)) {
-    if (const int folder = open_unheard(AT_FDCWD, collected_folder(), O_PATH); folder >= 0) {
-      tell_agent(Header::Kind::kRemoval, folder);
-      ::close(folder);
-    }
+  if (const int folder = open_unheard(AT_FDCWD, collected_folder(), O_PATH); folder >= 0) {
+    tell_agent(Header::Kind::kRemoval, folder);
+    ::close(folder);
   }
-  errno = error;
 }
 
 void map_own_page() {

@@ -72,8 +72,8 @@ void tell_of_folder(int folder, const char* path);  // that was made, or found t
 void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing
 void tell_of_removal(int folder, const char* path);  // beforehand, so that no crash hides it
 
-// Before a program is started. One that will not be heard may remove any result.
-void tell_of_program(const char* path, char* const* environment);
+// Before such a one is started, since it may remove any result.
+void tell_of_unheard_program();
 
 // For a worker that has an agent. From then on `own_page` is null only if the agent is out of
 // sight.

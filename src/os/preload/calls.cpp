@@ -184,6 +184,7 @@ bool has_started = false;
 extern "C" {
 
 void polder_redirects_reads() {}
+void polder_imports_from(const char* path) { const Redirected code(Act::kImportFrom, path); }
 void polder_observes(bool now) { polder::input_socket::is_observing = now; }
 void polder_is_at(polder::input_socket::Place now) {
   polder::input_socket::place = now;

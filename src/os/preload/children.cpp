@@ -1,6 +1,7 @@
 // The calls that start a process, which a WriteGuard refuses. vfork() cannot be wrapped, since it
 // returns twice on one stack, so its child is stopped at its exec. A refused program seems to
 // succeed in silence, so that its superstep comes to its end, where the guard's owner judges it.
+#include <elf.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,6 +10,8 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
+#include <string_view>
 
 #include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
@@ -17,7 +20,6 @@
 namespace {
 
 using polder::preload::refuses_child;
-using polder::write_notice::tell_of_program;
 
 // The child of a fork may not call dlsym().
 const auto next_execvpe = POLDER_NEXT(execvpe);
@@ -28,6 +30,60 @@ bool refuses_program() {
   polder::input_socket::ask(polder::input_socket::Act::kSetAttribute, AT_FDCWD, "/", {O_WRONLY},
                             unused);
   return false;
+}
+
+bool has_variable(char* const* environment, std::string_view start) {
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    if (std::string_view(*environment).starts_with(start)) return true;
+  }
+  return false;
+}
+
+bool is_static(const char* program) {
+  const long file = ::syscall(SYS_openat, AT_FDCWD, program, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (file < 0) return false;
+  const auto read = [&](auto& part, std::uint64_t offset) {
+    return ::syscall(SYS_pread64, file, &part, sizeof part, offset) == sizeof part;
+  };
+  Elf64_Ehdr head{};
+  bool has_no_loader = read(head, 0) && std::memcmp(head.e_ident, ELFMAG, SELFMAG) == 0;
+  for (std::uint64_t at = 0; has_no_loader && at < head.e_phnum; ++at) {
+    Elf64_Phdr segment{};
+    has_no_loader =
+        !read(segment, head.e_phoff + at * sizeof segment) || segment.p_type != PT_INTERP;
+  }
+  ::syscall(SYS_close, file);
+  return has_no_loader;
+}
+
+// Before a program is started, if this library will not be in it. Python runs `ldconfig`, which is
+// static, merely to find a library.
+void tell_of_program(const char* path, char* const* environment) {
+  using namespace polder::input_socket;
+  const int error = errno;
+  if (!std::string_view(path).ends_with("/ldconfig") &&
+      (!has_variable(environment, kSocketVariable) || !has_variable(environment, "LD_PRELOAD=") ||
+       is_static(path))) {
+    Path unused;
+    ask(Act::kRunUnheard, AT_FDCWD, "/", unused);
+    polder::write_notice::tell_of_unheard_program();
+  }
+  errno = error;
+}
+
+// The same for one that is searched for in PATH.
+void tell_of_command(const char* name, char* const* environment) {
+  const char* folder = std::strchr(name, '/') == nullptr ? std::getenv("PATH") : nullptr;
+  for (polder::input_socket::Path path; folder != nullptr; ++folder) {
+    const auto length = static_cast<int>(std::strcspn(folder, ":"));
+    std::snprintf(path.data(), path.size(), "%.*s%s%s", length, folder, length > 0 ? "/" : "",
+                  name);
+    if (::syscall(SYS_faccessat, AT_FDCWD, path.data(), X_OK) == 0)
+      return tell_of_program(path.data(), environment);
+    folder += length;
+    if (*folder == '\0') break;
+  }
+  tell_of_program(name, environment);
 }
 
 constexpr const char* kIdleProgram = "/bin/true";
@@ -77,7 +133,7 @@ int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_
                  const posix_spawnattr_t* attributes, char* const* words,
                  char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
-  tell_of_program(name, environment);
+  tell_of_command(name, environment);
   return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
 }
 
@@ -103,7 +159,7 @@ int fexecve(int file, char* const* words, char* const* environment) noexcept {
 
 int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
   if (refuses_program()) ::_exit(0);
-  tell_of_program(name, environment);
+  tell_of_command(name, environment);
   return next_execvpe(name, words, environment);
 }
 

@@ -2,6 +2,7 @@
 #include "os/preload/updated_files.hpp"
 
 #include <aio.h>
+#include <dirent.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -13,6 +14,7 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
 #include <string_view>
 
 #include "os/ipc/input_socket.hpp"
@@ -61,11 +63,15 @@ std::uint64_t key_of_open_file(int descriptor) {
   input_socket::ask(act, folder, path, {flags}, unused);
 }
 
-bool may_be_unlisted(int descriptor, std::uint64_t key) {
+bool is_open_to_update(int descriptor) {
   struct stat status {};
-  return has_overflowed && key != 0 && told[descriptor % told.size()] != key &&
-         (::syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR &&
+  return (::syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR &&
          ::syscall(SYS_fstat, descriptor, &status) == 0 && status.st_nlink > 0;
+}
+
+bool may_be_unlisted(int descriptor, std::uint64_t key) {
+  return has_overflowed && key != 0 && told[descriptor % told.size()] != key &&
+         is_open_to_update(descriptor);
 }
 
 // It stays listed until the agent has answered, so that no other thread writes sooner.
@@ -102,6 +108,31 @@ bool is_of_a_standard_stream(int descriptor) {
   return descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO;
 }
 
+void add_unwritten(int descriptor, std::uint64_t key) {
+  if (std::find(unwritten.begin(), unwritten.end(), key) != unwritten.end()) return;
+  for (std::atomic<std::uint64_t>& place : unwritten) {
+    if (std::uint64_t free = 0; !place.compare_exchange_strong(free, key)) continue;
+    ++unwritten_count;
+    return;
+  }
+  told[descriptor % told.size()] = 0;
+  has_overflowed = true;
+}
+
+// A child tells of its first write to what it has inherited, as its parent would.
+[[gnu::constructor]] void watch_inherited_files() {
+  DIR* const open_files = POLDER_NEXT(opendir)("/proc/self/fd");
+  if (open_files == nullptr) return;
+  while (const dirent* const entry = POLDER_NEXT(readdir)(open_files)) {
+    const auto descriptor = static_cast<int>(std::strtol(entry->d_name, nullptr, 10));
+    const std::uint64_t key = key_of_open_file(descriptor);
+    if (key == 0 || !is_open_to_update(descriptor)) continue;
+    add_unwritten(descriptor, key);
+    if (is_of_a_standard_stream(descriptor)) lent(descriptor);
+  }
+  ::closedir(open_files);
+}
+
 // NumPy writes through a stream of its own, on a duplicate.
 void note_writing_stream(int duplicate) {
   for (int descriptor = 0; descriptor < std::ssize(only_read); ++descriptor) {
@@ -136,15 +167,7 @@ void watch_for_writes(int descriptor, int folder, const char* path, bool is_dive
   const std::string_view given = path;
   if (key == 0 || given.starts_with("/proc/") || given.starts_with("/dev/fd/")) return;
   if (is_diverted || is_of_a_standard_stream(descriptor)) tell(Act::kUpdate, folder, path);
-  if (is_diverted) return;
-  if (std::find(unwritten.begin(), unwritten.end(), key) != unwritten.end()) return;
-  for (std::atomic<std::uint64_t>& place : unwritten) {
-    if (std::uint64_t free = 0; !place.compare_exchange_strong(free, key)) continue;
-    ++unwritten_count;
-    return;
-  }
-  told[descriptor % told.size()] = 0;
-  has_overflowed = true;
+  if (!is_diverted) add_unwritten(descriptor, key);
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
@@ -245,7 +268,8 @@ int dup2(int file, int number) noexcept {
 
 int posix_spawn_file_actions_adddup2(posix_spawn_file_actions_t* actions, int file,
                                      int number) noexcept {
-  return POLDER_NEXT(posix_spawn_file_actions_adddup2)(actions, lent(file), number);
+  if (is_of_a_standard_stream(number)) lent(file);
+  return POLDER_NEXT(posix_spawn_file_actions_adddup2)(actions, file, number);
 }
 
 FILE* fdopen(int file, const char* mode) noexcept {

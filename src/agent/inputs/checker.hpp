@@ -105,7 +105,7 @@ class Checker {
   void forget_versions(const std::string& name);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
-  void check_by_name(Check check);
+  void check_by_name();
   bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
 

@@ -438,17 +438,19 @@ void Driver::transmit(effect::Transmit effect) {
   network_->send(effect.address, effect.lane, std::move(effect.frame));
 }
 
-void Driver::perform(effect::StartWorker effect) {
+// The process needs its save's list of files from its first call on, so it waits for its Start.
+void Driver::perform(effect::StartWorker /*effect*/) { memory_watch_.make_room_for_workers(); }
+
+void Driver::start_worker(to_worker::Start& start) {
   has_news_ = true;
-  memory_watch_.make_room_for_workers();
   const Seat seat =
-      Seating(options_.settings.shape, options_.settings.machines).seat_of(effect.rank);
+      Seating(options_.settings.shape, options_.settings.machines).seat_of(start.rank);
   const Status status = machine_->status();
   std::map<std::string, std::string> variables;
-  if (results_) variables = results_->admit(effect.rank, seat, status);
-  inputs_.admit(effect.rank, status, variables);
-  workers_.start(effect.rank, std::move(variables));
-  if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
+  if (results_) variables = results_->admit(start.rank, seat, status);
+  inputs_.admit(start, status, variables);
+  workers_.start(start.rank, std::move(variables));
+  if (start.rank == Rank{0}) output_.note_start(job().value(), true);
 }
 
 void Driver::perform(effect::StopWorker effect) {
@@ -458,7 +460,7 @@ void Driver::perform(effect::StopWorker effect) {
 }
 
 void Driver::perform(effect::TellWorker effect) {
-  if (auto* start = std::get_if<to_worker::Start>(&effect.message)) inputs_.prepare(*start);
+  if (auto* start = std::get_if<to_worker::Start>(&effect.message)) start_worker(*start);
   workers_.tell(effect.rank, std::move(effect.message));
 }
 

@@ -70,6 +70,7 @@ class Driver {
 
   void perform(effect::Transmit effect);
   void perform(effect::StartWorker effect);
+  void start_worker(to_worker::Start& start);
   void perform(effect::StopWorker effect);
   void perform(effect::TellWorker effect);
   void perform(effect::Transact effect);

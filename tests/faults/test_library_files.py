@@ -127,12 +127,9 @@ REDIRECTIONS = {
     "dup2": '_file = open("rows", "w"); os.dup2(_file.fileno(), 1); _file.close()',
     "dup": '_file = open("rows", "w"); os.dup2(os.dup(_file.fileno()), 1); _file.close()',
 }
-DUP_HIDES = pytest.mark.xfail(
-    strict=True, reason="restart-empties-a-standard-stream-that-went-through-dup"
-)
 
 
-@pytest.mark.parametrize("way", ["freopen", "dup2", pytest.param("dup", marks=DUP_HIDES)])
+@pytest.mark.parametrize("way", REDIRECTIONS)
 def test_a_redirected_standard_output_goes_on_from_a_save(interrupt, tmp_path, way):
     opening = f"_c = ctypes.CDLL(None); {REDIRECTIONS[way]}"
     result = interrupt("crash", opening, '_c.puts(b"%d" % step.number)', "_c.fflush(None)")
@@ -140,21 +137,23 @@ def test_a_redirected_standard_output_goes_on_from_a_save(interrupt, tmp_path, w
     assert (tmp_path / "out/rows").read_text() == ROWS
 
 
-def test_a_resume_names_a_file_that_has_lost_saved_rows(folder):  # noqa: F811
-    row = "print(step.number, file=_rows, flush=True)"
-    body = LOOP % ('_rows = open("rows", "w")', row, "pass")
+def test_a_resume_names_a_large_file_that_has_lost_saved_rows(folder):  # noqa: F811
+    head, row = "." * (17 << 20), "print(step.number, file=_rows, flush=True)"
+    body = LOOP % ('_rows = open("rows", "w"); _rows.write("." * (17 << 20))', row, "pass")
     job = folder.start(body, save_every=5)
     folder.await_gate("go")
     job.wait_for(lambda now: now["saved"] == 5)
     job.kill()
     folder.open("go")
-    (folder.path / "out/rows").write_text(ROWS[:6])
+    rows = folder.path / "out/rows"
+    rows.write_text(head + ROWS[:6])
     result = folder.start(body, save_every=5).finish()
-    assert result.status == 1 and "/rows' had 10 bytes at the save" in result.stderr, result
-    assert (folder.path / "out/rows").read_text() == ROWS[:6]
-    (folder.path / "out/rows").write_text(ROWS[:10])
+    assert result.status == 1 and f"/rows' had {len(head) + 10} bytes" in result.stderr, result
+    assert rows.read_text().removeprefix(head) == ROWS[:6]
+    rows.write_text(head + ROWS[:10])
     folder.start(body, save_every=5)
-    assert folder.finish() == {"rows": ROWS}
+    assert folder.finish().keys() == {"rows"}
+    assert rows.read_text().removeprefix(head) == ROWS and rows.stat().st_size > len(head)
 
 
 def test_a_file_may_be_shortened_after_the_save(interrupt, tmp_path):
@@ -189,17 +188,17 @@ def test_a_replay_that_logs_less_loses_no_row(interrupt, tmp_path):
     after = 'print("end", file=_log)'
     opening = '_log = open("log", "a", 1); _is_again = os.path.getsize("log") > 0'
     assert interrupt("crash", opening, row, after).status == 0
-    assert set((tmp_path / "out/log").read_text().split()) == {"slow", "end", *"01234567"}
+    saved = "".join(f"slow\n{number}\n" for number in range(5))
+    assert (tmp_path / "out/log").read_text() == saved + "5\n6\n7\nend\n"
 
 
 def test_arrays_that_numpy_appends_stay_whole(interrupt, tmp_path):
     row = "np.save(_file, np.full(9, step.number))"
     assert interrupt("crash", '_file = open("arrays", "ab")', row).status == 0
     with (tmp_path / "out/arrays").open("rb") as file:
-        assert {np.load(file)[0] for _ in iter(lambda: file.peek(1), b"")} == set(range(8))
+        assert [np.load(file)[0] for _ in iter(lambda: file.peek(1), b"")] == list(range(8))
 
 
-@pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
 def test_a_log_with_times_gets_each_line_once(interrupt, tmp_path):
     opening = 'logging.basicConfig(filename="log", format="%(relativeCreated)s %(message)s")'
     result = interrupt("crash", opening, "logging.warning(step.number)")
@@ -207,7 +206,6 @@ def test_a_log_with_times_gets_each_line_once(interrupt, tmp_path):
     assert (tmp_path / "out/log").read_text().split()[1::2] == ROWS.split()
 
 
-@pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
 def test_a_command_that_is_run_again_appends_once(interrupt, tmp_path):
     result = interrupt("resume", "pass", 'os.system(f"exec /bin/echo {step.number} >>log")')
     assert result.status == 0, result.stderr

@@ -36,6 +36,13 @@ TABLE = """
         with open("table", "w" if n is None else "a") as file:
             print(n, file=file)
 """
+FRAMES = """
+    if (n, rank) == (None, 0):
+        for old in Path().glob("frame-*"):
+            old.unlink()
+    if n and rank == 1:
+        Path(f"frame-{n}").write_text(str(n))
+"""
 ROWS = ["None", *map(str, range(10))]
 
 
@@ -68,7 +75,7 @@ class Site:
         assert result.status == 0, result.stderr
 
     def rows(self, name="table"):
-        return list(dict.fromkeys((self.out / name).read_text().split()))
+        return (self.out / name).read_text().split()
 
 
 @pytest.fixture
@@ -92,23 +99,26 @@ def test_a_power_cut_may_keep_the_notes_of_rows_that_it_loses(site):
 
 @pytest.mark.parametrize("options", ["", "--accept-changed-program"])
 def test_no_file_is_emptied_while_the_notes_are_missing(site, options):
-    site.cut_power(TABLE)
+    site.cut_power(FRAMES)
     [notes] = site.path.glob("job/.polder-changes-*")
     aside = notes.rename(site.path / "aside")
     result = site.start(options).finish()
     assert result.status == 1 and "no note of what it holds" in result.stderr
-    assert site.rows() == ROWS[:8]
+    assert site.rows("frame-1") == ["1"]
     shutil.copytree(aside, notes, dirs_exist_ok=True)
     site.finish()
+    assert [site.rows(f"frame-{n}") for n in range(1, 10)] == [[row] for row in ROWS[2:]]
+
+
+@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
+def test_a_table_of_one_rank_needs_no_notes(site, options):
+    site.cut_power(TABLE)
+    shutil.rmtree(*site.path.glob("job/.polder-changes-*"))
+    site.finish(options)
     assert site.rows() == ROWS
 
 
-UNNOTICED = pytest.mark.xfail(
-    strict=True, reason="resume-that-adds-or-drops-the-archive-empties-written-files"
-)
-
-
-@pytest.mark.parametrize("options", [pytest.param("", marks=UNNOTICED), "--accept-changed-program"])
+@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
 def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options):  # noqa: F811
     ports, key = [reserve_ports() for _ in range(6)], site.path / "key"
     run(program("polder"), "keygen", key)
@@ -128,8 +138,8 @@ def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options)
         host.kill()
     (site.path / "go").touch()
     shutil.rmtree(*site.out.glob(".polder-changes-*"))
-    assert 1 in [host.finish().status for host in start(options)]
-    assert site.rows() == ROWS[:8]
+    assert [host.finish().status for host in start(options)] == [0] * 6
+    assert site.rows() == ROWS
 
 
 def test_a_file_that_is_moved_away_needs_no_notes(site):
@@ -137,7 +147,7 @@ def test_a_file_that_is_moved_away_needs_no_notes(site):
     shutil.rmtree(*site.path.glob("job/.polder-changes-*"))
     (site.out / "table").unlink()
     site.finish()
-    assert site.rows() == ["None", *ROWS[5:]]
+    assert site.rows() == ROWS
 
 
 def test_what_is_made_anew_without_notes_is_missed_only_once(site):
@@ -218,14 +228,12 @@ def test_a_rotated_log_keeps_its_saved_rows(site, days):
     assert {path.name: site.rows(path.name) for path in site.out.iterdir()} == expected
 
 
-@pytest.mark.xfail(strict=True, reason="resume-loses-the-saved-rows-of-a-rotated-log")
 def test_a_log_may_be_rotated_to_one_name(site):
     site.cut_power(ROTATING.format((1, 5), 'os.rename("log", "log.old")'))
     site.finish()
     assert site.rows("log.old") == ["2", "3", "4", "5"]
 
 
-@pytest.mark.xfail(strict=True, reason="replay-doubles-appends-that-nobody-hears")
 def test_an_array_is_appended_once(site):
     site.cut_power(
         """
@@ -240,7 +248,6 @@ def test_an_array_is_appended_once(site):
     assert (site.out / "table").read_bytes() == bytes(range(10))
 
 
-@pytest.mark.xfail(strict=True, reason="restart-fails-if-an-old-log-is-renamed-before-the-loops")
 def test_an_old_log_may_be_renamed_before_the_loops(site):
     site.cut_power(
         """

@@ -36,6 +36,15 @@ bool any_on_or_within(const Notebook& notebook, const std::string& name, const a
   return has_one(notebook.notes_on(name)) || notebook.any_within(name, has_one);
 }
 
+// See zarr/progress.cpp.
+bool is_zarr_array_of(std::uint64_t job, const std::filesystem::path& folder) {
+  std::uint64_t count = 0;
+  std::uint64_t writer = 0;
+  return std::ifstream(folder / ".progress") >> count >> std::hex >> writer && writer == job;
+}
+
+}  // namespace
+
 // Its files belong together, and it orders their changes itself, by locks.
 bool is_of_sqlite(std::string name) {
   for (const std::string_view end : {"-journal", "-wal", "-shm"}) {
@@ -46,15 +55,6 @@ bool is_of_sqlite(std::string name) {
   return stamp && stamp->is_file() && std::ifstream(name).read(head.data(), std::ssize(head)) &&
          head == "SQLite format 3";
 }
-
-// See zarr/progress.cpp.
-bool is_zarr_array_of(std::uint64_t job, const std::filesystem::path& folder) {
-  std::uint64_t count = 0;
-  std::uint64_t writer = 0;
-  return std::ifstream(folder / ".progress") >> count >> std::hex >> writer && writer == job;
-}
-
-}  // namespace
 
 Judge::Judge(const Run& run, const Execution& worker, const Notebook& notebook)
     : run_(run),
@@ -384,48 +384,11 @@ bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t numbe
     return kind == Kind::kEdit && (is_made_again(author, note.last_edit) || is_of_sqlite(name));
   };
   const auto holds = [&](const Author& author, const Note& note) {
-    // The first opening may have written a head, which the program leaves out now that it is there.
-    if (note.least_size_found == 0 && note.first.stretch == moment_.stretch &&
-        !notebook_.has_ended(author, moment_.stretch) && is_own_log(name))
-      return false;
     return note.holder == Holder::kNobody && note.first.stretch <= moment_.stretch &&
            note.last_append >= Append{moment_.stretch, number} &&
            is_trusted(author, notes, note.last_append.size_left, size);
   };
   return any(notes, holds) && !any(notes, edits_again) && !is_emptied_again(name);
-}
-
-bool Judge::is_own_log(const std::string& name) const {
-  return !any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
-    return author.rank != worker_.rank &&
-           !precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);
-  });
-}
-
-std::optional<std::uint64_t> Judge::size_found(const std::string& name) const {
-  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
-    const auto found = note.sizes_found.find(moment_.stretch);
-    if (author.rank == worker_.rank && found != note.sizes_found.end()) return found->second;
-  }
-  return std::nullopt;
-}
-
-std::uint64_t Judge::tally_at_start(const std::string& name) const {
-  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
-    for (const auto& [save, tally] : std::views::reverse(note.tallies_at_saves)) {
-      if (author.rank == worker_.rank && save.second <= worker_.start.stretch) return tally;
-    }
-  }
-  return {};
-}
-
-// A rank that returns to a host's own disk finds old notes there.
-Streamed Judge::streamed_since_start(const std::string& name) const {
-  for (const auto& [author, note] : std::views::reverse(notebook_.notes_on(name))) {
-    if (author.rank == worker_.rank && note.streamed.number != 0)
-      return note.streamed.stretch >= worker_.start.stretch ? note.streamed : Streamed();
-  }
-  return {};
 }
 
 bool Judge::is_replaced_ahead(const std::string& name) const {
@@ -511,36 +474,9 @@ bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
          stamp_of_link(rename.to);
 }
 
-// Of a log that this rank alone has written, the saved rows lie under the first name that it got
-// after the save. What the log has had since is written again.
-std::optional<std::string> Judge::first_rotation_to_undo(const std::string& log) const {
-  const Notes& notes = notebook_.notes_on(log);
-  const auto is_of_others = [&](const Author& author, const Note&) {
-    return author.rank != worker_.rank || author.run == run_.id;
-  };
-  if (notes.empty() || any(notes, is_of_others) || !is_filled(log)) return std::nullopt;
-  const auto& [author, note] = *notes.rbegin();
-  if (!note.has_appended) return std::nullopt;
-  std::map<Stretch, std::string> rotations;
-  for (const std::string& target : note.renamed_to) {
-    const Notes& theirs = notebook_.notes_on(target);
-    if (!theirs.contains(author) || !is_made_again(author, theirs.at(author).last)) continue;
-    const Note& arrival = theirs.at(author);
-    if (arrival.first.stretch != arrival.last.stretch || any(theirs, is_of_others))
-      return std::nullopt;
-    rotations.emplace(arrival.first.stretch, target);
-  }
-  if (rotations.empty() || !stamp_of_link(rotations.begin()->second)) return std::nullopt;
-  return rotations.begin()->second;
-}
-
 std::vector<Judge::Rename> Judge::renames_to_undo() const {
   std::vector<Rename> renames;
   for (const auto& [name, notes] : notebook_.all()) {
-    if (const std::optional<std::string> rotated = first_rotation_to_undo(name)) {
-      renames.push_back({name, *rotated});
-      continue;
-    }
     for (const auto& [author, note] : notes) {
       for (const std::string& other : note.renamed_to) {
         if (is_to_be_undone({name, other}, author)) renames.push_back({name, other});

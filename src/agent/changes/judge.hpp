@@ -17,12 +17,15 @@ enum class Kind : std::uint8_t {
 
 constexpr bool replaces(Kind kind) { return kind >= Kind::kReplace; }
 
+bool is_of_sqlite(std::string name);
+
 struct Run {
   std::uint64_t id = 0;
   std::uint64_t job = 0;
   Shape shape;
   std::vector<Moment> origins;  // by pod
   bool may_differ = false;      // from the earlier runs, in its program or inputs
+  bool accepts_incomplete_save = false;
   bool sees_all_files = false;  // of the earlier runs, on every machine
 };
 
@@ -64,15 +67,11 @@ class Judge {
   bool is_outdone(const std::string& name, Kind kind) const;
 
   // Whether a log, which now has this size, still holds what an earlier execution has appended by
-  // this stretch's opening of that number. And what that found, if the log is this rank's alone.
+  // this stretch's opening of that number.
   bool holds_append(const std::string& name, Kind kind, std::uint64_t number,
                     std::uint64_t size) const;
-  bool is_own_log(const std::string& name) const;
-  std::optional<std::uint64_t> size_found(const std::string& name) const;
 
-  // How many bytes this rank had appended by `start`, and where its last ones since then are.
-  std::uint64_t tally_at_start(const std::string& name) const;
-  Streamed streamed_since_start(const std::string& name) const;
+  bool is_made_again(const Author& author, const std::optional<Moment>& change) const;
 
   // Whether the file loses bytes by a change that is made again, or by a later one of another pod.
   bool is_emptied_again(const std::string& name) const;
@@ -130,7 +129,6 @@ class Judge {
   const Moment* end_of_standing(const Author& author) const;
   bool stands_after(const Moment& own, const Author& author,
                     const std::optional<Moment>& theirs) const;
-  bool is_made_again(const Author& author, const std::optional<Moment>& change) const;
   bool is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
                   std::uint64_t size) const;
   bool is_followed(const Notes& notes) const;
@@ -140,7 +138,6 @@ class Judge {
   bool is_saved(const std::string& name, Kind kind) const;
   bool is_still_shown(const std::string& name, Kind kind) const;
   bool shares_fate_of_folder(const std::string& name, Kind kind) const;
-  std::optional<std::string> first_rotation_to_undo(const std::string& log) const;
   bool is_to_be_undone(const Rename& rename, const Author& author) const;
 
   const Run& run_;

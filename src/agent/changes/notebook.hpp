@@ -59,7 +59,15 @@ class Notebook {
     Author author;
     Note note;
     std::string base;  // unless it is the default
-    POLDER_FIELDS(name, author, note, base)
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(name, author, note, base);
+      if constexpr (requires { archive.at_end(); }) {
+        if (archive.at_end()) return;
+      }
+      note.serialize_additions(archive);
+    }
   };
 
   std::filesystem::path folder_on(const std::string& name, const std::string& prefix) const;

@@ -99,6 +99,7 @@ void OrderKeeper::begin(const Plan& plan) {
                               origin_of_unwatched_pods(plan, context_.run.origins.at(0)));
   context_.run.may_differ =
       options_.settings.accept_changed_program || options_.settings.accept_changed_inputs;
+  context_.run.accepts_incomplete_save = options_.settings.accept_incomplete_save;
 
   shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
   std::error_code left;
@@ -114,9 +115,9 @@ void OrderKeeper::begin(const Plan& plan) {
 }
 
 void OrderKeeper::admit(const Admission& admission) {
-  const auto& [number, execution, page] = admission;
+  const auto& [number, execution, page, files] = admission;
   workers_.erase(std::exchange(numbers_[execution.rank], number));
-  workers_.try_emplace(number, context_, execution, std::move(*page),
+  workers_.try_emplace(number, context_, execution, std::move(*page), files,
                        shadows_ / std::to_string(number));
 }
 

@@ -18,6 +18,7 @@ struct Admission {
   std::uint32_t number = 0;
   Execution execution;
   std::shared_ptr<Descriptor> page;
+  std::shared_ptr<SavedFilesQueue> files = std::make_shared<SavedFilesQueue>();
 };
 
 // On the agent's loop, for a worker that is about to start. Adds to the variables that it gets.

@@ -16,7 +16,7 @@ struct Shadow {
   std::uint32_t moves = 0;  // then, on the way back, where no position tells supersteps apart
   bool is_whole = true;     // it has all that was in the file, and not only what the worker added
   bool is_current = true;   // the worker's last change went here, and not to the file
-  bool is_log = false;      // the file as it was, with appends that the file itself has already
+  bool is_log = false;      // a draft: see own_files.hpp
 };
 
 // A shadow without a file stands for a name that was removed. Names are absolute.

@@ -18,6 +18,7 @@ namespace polder::inputs {
 namespace {
 
 constexpr std::size_t kMaxHints = 16;
+const SpaceId kOwnFiles = space_id(SpaceKind::kInputs, 1);
 
 std::string appended(const char* variable, const std::string& item) {
   const char* before = std::getenv(variable);
@@ -96,9 +97,15 @@ std::map<std::string, std::string> Gate::environment() const {
           {"ASAN_OPTIONS", appended("ASAN_OPTIONS", "verify_asan_link_order=0")}};
 }
 
-void Gate::admit(Rank rank, const Status& status, std::map<std::string, std::string>& variables) {
-  if (const auto admission = changes::prepare_worker(rank, shape_, status, variables))
+void Gate::admit(to_worker::Start& start, const Status& status,
+                 std::map<std::string, std::string>& variables) {
+  auto files = start.state ? start.state->extract(kOwnFiles) : Snapshot::node_type();
+  if (const auto admission = changes::prepare_worker(start.rank, shape_, status, variables)) {
+    if (files) admission->files->put(0, std::move(files.mapped()));
+    own_files_[start.rank] = admission->files;
     asio::post(server_loop_, [=, this] { server_.order().admit(*admission); });
+  }
+  prepare(start);
 }
 
 void Gate::tell_of_changes() {
@@ -107,6 +114,11 @@ void Gate::tell_of_changes() {
 
 void Gate::pass(Input from_workers) {
   tell_of_changes();
+  if (auto* saved = said<from_worker::Saved>(from_workers)) {
+    const auto& queue = own_files_[std::get<input::WorkerSaid>(from_workers).rank];
+    if (Chain files = queue ? queue->at(saved->position.ordinal()) : Chain(); !files.empty())
+      saved->state[kOwnFiles] = std::move(files);
+  }
   // A worker that has found an argument changed may fail for that reason, and cannot name it.
   const bool is_failure = said<from_worker::Fail>(from_workers) != nullptr;
   if (is_failure && (failure_ || !server_.has_arguments_to_check()))

@@ -23,16 +23,15 @@ class Gate {
 
   // For workers, on top of the agent's own.
   std::map<std::string, std::string> environment() const;
-  void admit(Rank rank, const Status& status, std::map<std::string, std::string>& variables);
+  // Takes the job's inputs and the rank's own files out of the save that a worker starts from.
+  void admit(to_worker::Start& start, const Status& status,
+             std::map<std::string, std::string>& variables);
   void note_finish() { has_finished_ = true; }
 
-  // Passes it on to `on_input`, at once or later, but in order. A save gains the job's inputs.
+  // Passes it on to `on_input`, at once or later, but in order. A save gains those two.
   void pass(Input from_workers);
   void forget(Rank stopped);
   void tell_of_changes();  // to files, by workers. `pass` does that too
-
-  // Takes the job's inputs out of the save that a worker starts from.
-  void prepare(to_worker::Start& start);
 
   void hear(const StoreEntry& entry);  // any entry
 
@@ -53,6 +52,7 @@ class Gate {
   };
 
   Store store();
+  void prepare(to_worker::Start& start);
   bool is_lasting(Input& from_workers) const;
   void audit();
   void release();
@@ -70,6 +70,7 @@ class Gate {
   std::uint64_t audits_asked_ = 0;
   std::uint64_t audits_done_ = 0;
   Chain saved_;  // as of the last audit
+  std::map<Rank, std::shared_ptr<changes::SavedFilesQueue>> own_files_;
   std::optional<std::string> failure_;
   std::set<std::string> hints_;
   bool has_finished_ = false;

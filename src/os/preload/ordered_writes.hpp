@@ -1,4 +1,4 @@
-// Writes through a descriptor that a replay must not simply repeat: appends, and writes over bytes
+// Writes through a descriptor that a replay must not simply repeat, since they go over bytes
 // that are there. The agent hears of them, and says what to leave out. See agent/changes.
 #pragma once
 
@@ -18,16 +18,13 @@ void order_writes(int descriptor, int flags);  // after each opening
 
 int duplicate_in_order(int descriptor, int number, int (*duplicate)(int, int));  // as by dup2
 
-// These two leave errno alone unless a write fails. The first gives none if nothing is left out.
+// Leaves errno alone unless a write fails. None if nothing is left out.
 std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset);
-void note_written(int descriptor, ssize_t count);
 
 // `call` writes all the pieces.
 ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) {
   if (const std::optional<ssize_t> count = write_in_part(descriptor, pieces, offset)) return *count;
-  const ssize_t count = call();
-  note_written(descriptor, count);
-  return count;
+  return call();
 }
 
 bool may_cut(int descriptor, off_t length);

@@ -27,8 +27,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kIsAppending = 0x1000;  // among a stream's flags
-
 core::FlushFiles flush_of_binding = nullptr;
 
 template <class Answer = bool>
@@ -184,16 +182,6 @@ OpenFiles flush_streams() {
     open.streams.push_back({descriptor, unit, has_written});
   }
   return open;
-}
-
-void flush_filling_logs() {
-  lock_streams();
-  for (std::FILE* stream = first_stream(); stream != nullptr; stream = next_stream(stream)) {
-    if ((stream->_flags & kIsAppending) == 0 || ::ftrylockfile(stream) != 0) continue;
-    if (4 * ::__fpending(stream) > ::__fbufsize(stream)) std::fflush(stream);
-    ::funlockfile(stream);
-  }
-  unlock_streams();
 }
 
 }  // namespace polder::worker

@@ -54,7 +54,4 @@ struct OpenFiles {
 // Those of C, C++, gfortran and the binding. A worker that is ended does not close them.
 OpenFiles flush_streams();
 
-// A stream of C writes a full buffer unheard, so this flushes those that append before they fill.
-void flush_filling_logs();
-
 }  // namespace polder::worker

@@ -12,7 +12,10 @@ void note_sending(const Position& position);
 
 void note_arrival(const Position& position);
 
-// Before a save or the job's end: puts what the worker has written on disk.
+// After the last boundary. What the program writes from then on goes to the files themselves.
+void note_finish();
+
+// Before a save: puts what the worker has written on disk.
 SavedStreams sync_changed_files();
 
 }  // namespace polder::worker

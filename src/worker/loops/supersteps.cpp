@@ -306,7 +306,7 @@ void Supersteps::finish(const std::function<void()>& after_last_boundary) {
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
   after_last_boundary();
-  sync_changed_files();
+  note_finish();
   agent_.send_account(1.0);
   agent_.send(from_worker::Done{boundaries_.position()});
 }

@@ -192,7 +192,8 @@ def test_a_unit_that_a_superstep_has_opened_loses_no_row(
     (tmp_path / "go").touch()
     result = start_job(*words, directory=first.directory).finish()
     assert result.status == status and ("fort.20 anew" in result.stderr) == bool(status), result
-    assert set("0123" if status else "012345") <= set((tmp_path / "rows-0").read_text())
+    rows = (tmp_path / "rows-0").read_text().split()
+    assert rows[:5] == ["head", *"0123"] if status else rows == list("012345")
 
 
 def test_a_save_leaves_the_buffer_of_a_stream_alone(start_job, tmp_path, monkeypatch):

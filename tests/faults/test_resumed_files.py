@@ -51,9 +51,9 @@ class Site:
         self.start_job, self.path, self.out = start_job, path, path / "out"
         self.out.mkdir()
 
-    def start(self, options, fleet="--local 6", directory="job"):
+    def start(self, options, fleet="--local 6", directory="job", saves="job=4"):
         return self.start_job(
-            f"--shape 2x3 {fleet} --dead-after 20 --save-every job=4 {options}",
+            f"--shape 2x3 {fleet} --dead-after 20 --save-every {saves} {options}",
             *PYTHON,
             self.path / "program.py",
             env=PYTHON_ENV,
@@ -69,6 +69,19 @@ class Site:
         job.wait_for(lambda now: now["saved"] == 4)
         job.kill()
         (self.path / "go").touch()
+
+    def crash(self, act, saves=True):
+        """Of rank 3's machine, in place of the power cut. Then the job finishes."""
+        (self.path / "program.py").write_text(PROGRAM.format(act=act))
+        job = self.start("--spares 1 --save-every pod=1000", saves="job=4" if saves else "job=1000")
+        wait_until(lambda: len([*self.path.glob("at-*")]) == 6, "the gate")
+        status = job.wait_for(
+            lambda now: (now["saved"] == 4 or not saves) and now["pods"][1]["protected"]
+        )
+        job.signal_machine(next(one for one in status["machines"] if one["pod"] == 1))
+        job.wait_for(lambda now: now["pods"][1]["rollbacks"])
+        (self.path / "go").touch()
+        assert job.finish().status == 0, job.stderr
 
     def finish(self, options=""):
         result = self.start(options).finish()

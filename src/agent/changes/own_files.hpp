@@ -15,6 +15,7 @@ class OwnFiles {
   struct Hooks {
     std::function<Notebook&(const std::string& name)> notebook_for;
     std::function<void(const std::string& name, Kind kind)> note;  // of a change made here
+    std::function<bool(const std::string& name)> is_held;
   };
 
   OwnFiles(const Run& run, const Execution& worker, Shadows& shadows, SavedFiles saved,
@@ -79,8 +80,10 @@ class OwnFiles {
   std::optional<std::string> find_bytes(const std::string& name, const SavedFile& saved) const;
   std::set<std::string> rotated_with(const std::string& name) const;
   bool is_log(const std::string& name) const;
+  bool is_written_in_place(const std::string& name) const;
   Fate fate_of(const std::string& name, const SavedFile& saved) const;
 
+  void visit_on_way_back(const std::string& name, Use use);
   void take_over(const std::string& name, Use use);
   void put_back(const std::string& name, const SavedFile& saved);
   void begin_draft(const std::string& name, Draft draft);

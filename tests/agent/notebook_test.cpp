@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "model/codec.hpp"
+#include "os/files/entry_log.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::changes {
@@ -46,6 +48,21 @@ TEST_F(Notebooks, StaySmallWhileOneFileIsChangedForEver) {
   EXPECT_LT(fs::file_size(list_directory(folder_).at(0)), 5'000 * record_bytes);
   reader_ = Notebook(folder_);
   EXPECT_EQ(read().first.stretch, 1);
+}
+
+// Those counted the appends to a log that stayed open.
+TEST_F(Notebooks, OfFormat3TellALogsSizeAtASave) {
+  Note note = change_in(0);
+  note.holder = Holder::kWorker;
+  note.streamed = {.number = 9, .stretch = 14, .begin = 100, .end = 118, .tally = 18};
+  note.tallies_at_saves = {{{ViewNumber{}, 4}, 4}, {{ViewNumber{}, 10}, 10}};
+  Encoder record;
+  record(std::string("table"), kAuthor, note, std::string());
+  fs::create_directory(folder_);
+  std::ofstream(folder_ / "old") << log_entry(record.frame.header);
+  EXPECT_EQ(read().size_at(10), std::pair(Stretch{10}, std::uint64_t{110}));
+  EXPECT_EQ(read().size_at(4), std::pair(Stretch{4}, std::uint64_t{104}));
+  EXPECT_EQ(read().size_at(16), std::nullopt);
 }
 
 TEST_F(Notebooks, AreReadUpToATornRecord) {

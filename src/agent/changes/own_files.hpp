@@ -51,8 +51,9 @@ class OwnFiles {
   void go_on_in_draft(const std::string& from, const std::string& to);
 
   // Before and after the worker opens anew each file of which it holds a shadow.
-  void end_stretch(const std::map<std::string, Holder>& holders);
+  void end_stretch(const std::set<std::string>& held);
   void begin_stretch();
+  bool passes_on_shadow(const std::string& name) const { return published_.contains(name); }
   void finish() { has_finished_ = true; }  // then the next stretch's end is that of all drafts
 
  private:

@@ -17,6 +17,7 @@ class Site:
         self.start_job, self.path = start_job, path
         self.program = build(path, "polder-mpicc", "frames.c")
         self.original, self.copy = path / "site", path / "copy"
+        self.link = None  # where `run/link` leads
 
     def start(self, top, flags=""):
         options = f"--shape 2 --local 1 --save-every job=1000000 {CALM} {flags}"
@@ -41,6 +42,8 @@ class Site:
         self.arguments = arguments
         (self.original / "run").mkdir(parents=True)
         (self.original / "run/input").touch()
+        if self.link:
+            (self.original / "run/link").symlink_to(self.link)
         self.out(self.original).mkdir()
         self.advance()
         self.advance(saves=False)
@@ -53,9 +56,9 @@ class Site:
         paths = [path for name in ("run", "out") for path in (self.original / name).rglob("*")]
         return {path: path.read_bytes() for path in paths if path.is_file()}
 
-    def refusal(self):
+    def refusal(self, flags=AFRESH):
         """Of the copy's resume."""
-        job = self.start(self.copy, AFRESH)
+        job = self.start(self.copy, flags)
         goal = self.out(self.copy) / f"frame{len([*self.out(self.copy).glob('frame*')]) + 9}"
         wait_until(lambda: goal.exists() or job.launcher.poll() is not None, "a refusal")
         assert not goal.exists()
@@ -113,16 +116,31 @@ def test_a_copy_without_the_notes_is_no_reason_to_use_the_originals(site):
 def test_a_copy_that_writes_in_both_folders_is_refused_until_they_are_one(site):
     site.fork("out", site.original / "run/common.log")
     frames = set(site.out(site.original).iterdir())
-    assert "and in its copy" in site.refusal()
+    assert "would change the original's" in site.refusal()
     assert set(site.out(site.original).iterdir()) == frames
     (site.original / "run").rename(site.path / "away")
     (site.original / "run").symlink_to(site.copy / "run")
     site.finish(site.copy, AFRESH)
 
 
-def test_files_at_absolute_paths_are_taken_back_from_any_folder(site):
-    site.fork(site.original / "run/out")
+@pytest.mark.parametrize("flags", [AFRESH, ""], ids=["afresh", "replayed"])
+@pytest.mark.parametrize("place", ["below", "outside", "behind a link"])
+def test_a_copy_that_would_write_the_originals_files_is_refused(site, place, flags):
+    out = site.original / ("run/out" if place == "below" else "out")
+    if place == "behind a link":
+        site.link = out.parent
+    site.fork("link/out" if site.link else out, symlinks=True)
+    before = site.files()
+    assert f"Or move {site.original / 'run'} away" in site.refusal(flags)
+    assert site.files() == before
+    (site.original / "run").rename(site.path / "away")
+    (site.original / "run").symlink_to(site.copy / "run")
     site.finish(site.copy, AFRESH)
+
+
+def test_a_backup_does_not_hinder_a_job_that_writes_by_absolute_paths(site):
+    site.fork(site.original / "run/out")
+    site.finish(site.original)
 
 
 def test_a_moved_job_is_taken_back_where_it_now_lies(site):

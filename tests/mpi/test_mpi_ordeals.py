@@ -442,18 +442,61 @@ def test_a_log_that_is_restored_without_the_notes_gets_no_gap(ordeal, copy, faul
     assert ordeal.answer() == "abcd"
 
 
-@pytest.mark.xfail(strict=True, reason="any command after the save explains an older version")
-def test_a_command_hides_no_restored_log(ordeal):
+def log_beside_a_command(ordeal, command):
+    """Leaves a save with `ab` in the log, after which `c` was added and the command ran."""
     ordeal.case = "logs_beside_a_command"
+    (ordeal.folder / "command").write_text(command)
     ordeal.stop_at("start")
     shutil.copy2(ordeal.home / "log", ordeal.folder / "backup")
     ordeal.open("start")
     ordeal.stop_at("middle")
     ordeal.open("middle")
     ordeal.replay()
-    shutil.copy2(ordeal.folder / "backup", ordeal.home / "log")
+
+
+def give_answer(ordeal, answer):
     result = ordeal.finish()
-    assert result.status != 0 or "abcd" in result.stdout
+    assert result.status == 1 and "log is gone, or older" in result.stderr, result
+    Path(re.search(rf"create (\S+\.{answer})", result.stderr)[1]).touch()
+
+
+@pytest.mark.parametrize(
+    "command, mishap", [("true", "restored"), ("true >>log", "restored"), ("true", "removed")]
+)
+def test_a_command_hides_no_restored_log(ordeal, command, mishap):
+    log_beside_a_command(ordeal, command)
+    (ordeal.home / "log").unlink()
+    if mishap == "restored":
+        shutil.copy2(ordeal.folder / "backup", ordeal.home / "log")
+    give_answer(ordeal, "no")
+    assert ordeal.answer() == "abcd"
+
+
+@pytest.mark.parametrize(
+    "command, log",
+    [
+        ("cp -p ../backup log", "ad"),
+        ("truncate -s 1 log", "ad"),
+        ("rm log", "d"),
+        ("env -i /bin/rm log", "d"),
+        ("env -i /bin/cp -p ../backup log", "ad"),
+    ],
+)
+def test_what_a_command_has_done_to_a_log_stands(ordeal, command, log):
+    log_beside_a_command(ordeal, command)
+    if command.startswith("env -i /bin/cp"):
+        give_answer(ordeal, "yes")
+    assert ordeal.answer() == log
+
+
+def test_what_another_ranks_command_has_removed_stays_away(ordeal):
+    ordeal.case = "logs_beside_anothers_command"
+    (ordeal.folder / "command").write_text("mv log old")
+    ordeal.open("start")
+    ordeal.stop_at("middle")
+    ordeal.open("middle")
+    ordeal.replay()
+    assert ordeal.answer() == "d"
 
 
 def test_a_log_that_the_user_has_shortened_stays_so(ordeal):

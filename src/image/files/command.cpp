@@ -147,7 +147,9 @@ std::set<std::string> names_on_ticket(const std::string& ticket) {
   std::istringstream list(read_at(open_unseen(ticket), kHeadBytes, status_unseen(ticket).size));
   std::set<std::string> names;
   for (std::string name; std::getline(list, name, '\0');) {
-    if (name.ends_with('/')) {
+    if (name.starts_with('-')) {
+      if (!stat_unseen(name.substr(1), false)) names.insert(name.substr(1));
+    } else if (name.ends_with('/')) {
       names.insert(std::filesystem::path(name).parent_path());
     } else {
       add_with_contents(name, names);

@@ -11,14 +11,14 @@ namespace polder::image {
 
 inline constexpr const char* kMinderOption = "--mind-command";
 
-// In the notebook of commands, for this rank's present batch.
-// The real paths of what that command's processes have written or made so far.
+// The real paths of what that command's processes have written, made or removed so far.
 std::set<std::string> names_on_ticket(const std::string& ticket);
 
 void tell_of_files_on(const std::string& ticket);  // the agent
 // Those of this rank that have gone on in the background without an agent to hear them.
 void tell_of_unheard_commands(Notebooks& books);
 
+// In the notebook of commands, for this rank's present batch.
 std::string name_of_ticket(const Author& author);
 
 // The command's status, or none if it was begun and cut short. An empty file is a fresh ticket.

@@ -339,8 +339,10 @@ void FileSystem::adopt_folder(const std::string& path) {
 void FileSystem::look_after_command() {
   take_in_nameless();
   for (const std::string& path :
-       log_.get(ObservedLog::Topic::kVanished, [&] { return written_.find_vanished(); }))
+       log_.get(ObservedLog::Topic::kVanished, [&] { return written_.find_vanished(); })) {
     written_.forget(path);
+    made_names_.insert(real_path(path, false));
+  }
   adopt_made_names();
 }
 

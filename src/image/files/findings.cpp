@@ -16,9 +16,12 @@ std::vector<Finding> find_at(const std::set<std::string>& real_paths, Absence ab
     const mode_t mode = entry ? entry->st_mode : 0;
     const bool counts =
         entry ? S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) : absence == Absence::kCounts;
-    if (!counts || path.find(kUndoPrefix) != std::string::npos) continue;
+    if (path.find(kUndoPrefix) != std::string::npos) continue;
     const Place place = books.find(path);
     if (!place.book) continue;
+    noted.emplace(place.book->identity(), place.book);
+    if (!entry && !counts) place.book->add({Note::Kind::kTaken, path});
+    if (!counts) continue;
     Finding finding{from_start(path), {0, status_unseen(path), books.stamp_for(place)}};
     finding.outcome.after.mode = mode;
     if (!entry) finding.outcome.after.changed_ns = time_of_day_ns();
@@ -28,6 +31,7 @@ std::vector<Finding> find_at(const std::set<std::string>& real_paths, Absence ab
       const Descriptor file = open_despite_mode(path, O_RDONLY);
       const std::uint64_t size = finding.outcome.after.size;
       finding.beginning = digest_of_beginning(file, size);
+      place.book->add({Note::Kind::kLeft, path, 0, size, finding.beginning[0]});
       if (file && entry->st_nlink == 1 && size <= kMostBytesAtFirstClosing &&
           kept_bytes + size <= kMostClosedBytes) {
         finding.bytes = read_at(file, 0, size);
@@ -36,7 +40,6 @@ std::vector<Finding> find_at(const std::set<std::string>& real_paths, Absence ab
     }
     found.push_back(std::move(finding));
     place.book->add({.kind = Note::Kind::kHas, .path = path, .since = books.author().now()});
-    noted.emplace(place.book->identity(), place.book);
   }
   for (const auto& [identity, book] : noted) book->sync();
   return found;

@@ -39,6 +39,9 @@ struct Note {
     kLacks,      // the same
     kGiven,      // the user has copied this file here
     kGone,       // the job itself has moved or removed the notebook `number`
+    // What the rank has found after a command.
+    kLeft,   // `size` bytes, whose beginning has the digest `number`
+    kTaken,  // nothing of this name
   };
 
   Kind kind{};

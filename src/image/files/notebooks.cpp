@@ -91,6 +91,8 @@ void Notebooks::begin() {
   for (const std::string& folder : std::exchange(folders_, {}))
     folders_.insert(present_folder(folder));
   folders_.erase("");
+  for (const auto& [identity, book] : reachable())
+    ways_.require_no_originals(book->folder(), false);
   settle(home_);
   for (const std::string& folder : folders_) settle(folder);
   for (const Trace& trace : earlier_traces_) settle(trace.folder);
@@ -184,21 +186,6 @@ std::string Notebooks::present_folder(const std::string& folder) {
   return is_left_behind(folder) ? ways_.copy_of(folder).value_or("") : folder;
 }
 
-// A notebook is taken back as a whole.
-void Notebooks::require_unsplit(const NotebookSet& books) const {
-  for (const auto& [identity, book] : books) {
-    if (!ways_.is_split(book->folder()) ||
-        std::ranges::none_of(steps_back_in({{identity, book}}),
-                             std::bind_front(&Notebooks::is_abandoned, this)))
-      continue;
-    throw UsageError(fmt::format(
-        "the program changes files in {0} and in its copy {1}, so this resume would take back the "
-        "files of both. Resume the job where it first ran. Or move {0} away, and put a link to "
-        "the copy in its place",
-        book->folder(), ways_.copy_of(book->folder()).value_or("")));
-  }
-}
-
 void Notebooks::add_reachable(const std::string& folder, NotebookSet& books) {
   for (std::vector<std::string> due{folder}; !due.empty();) {
     const std::shared_ptr<Notebook> book = notebook_in(present_folder(due.back()));
@@ -234,7 +221,6 @@ void Notebooks::settle(const std::string& folder) {
     add_reachable(folder, books);
     std::erase_if(books, [](const auto& book) { return book.second->is_settled(); });
     if (books.empty()) return;
-    require_unsplit(books);
     take_back(books, std::bind_front(&Notebooks::is_abandoned, this));
   }
 }

@@ -71,7 +71,6 @@ class Notebooks {
   std::shared_ptr<Notebook> notebook_in(const std::string& folder);
   bool is_left_behind(const std::string& folder);
   std::string present_folder(const std::string& folder);
-  void require_unsplit(const NotebookSet& books) const;
   void add_reachable(const std::string& folder, NotebookSet& books);
   void settle(const std::string& folder);
   void require_traced_notebooks(std::uint64_t saved_timeline);

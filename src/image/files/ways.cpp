@@ -1,7 +1,11 @@
 #include "image/files/ways.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <filesystem>
+
+#include "image/files/obstacle.hpp"
 
 namespace polder::image {
 namespace {
@@ -63,9 +67,25 @@ std::optional<std::string> Ways::copy_of(const std::string& folder) const {
   return std::nullopt;
 }
 
-bool Ways::is_split(const std::string& folder) const {
-  return copy_of(folder) &&
-         std::ranges::any_of(ways_to(folder), [](const Way& way) { return way.path.empty(); });
+void Ways::require_no_originals(const std::string& folder, bool is_coming) const {
+  const std::string start = real_path(".");
+  const auto refuse_if_copy = [&](const std::string& original, const std::string& copy) {
+    if (!is_copy(original, copy)) return;
+    throw Obstacle(fmt::format(
+        "{1} is a copy of {0}, but the program comes to some of its files by absolute paths or "
+        "through links. So this run would change the original's. Resume the job where it first "
+        "ran. "
+        "Or move {0} away, and put a link to the copy in its place",
+        original, copy));
+  };
+  if (is_coming) refuse_if_copy(folder, start);
+  for (const Way& way : ways_to(folder)) {
+    if (!is_coming && !way.path.empty() &&
+        real_path(way.start + '/' + way.path) != real_path(way.path))
+      continue;
+    refuse_if_copy(real_path(way.start), start);
+    refuse_if_copy(folder, copy_of(folder).value_or(folder));
+  }
 }
 
 }  // namespace polder::image

@@ -17,12 +17,16 @@ class Ways {
   void note(const Notebook& book, const std::string& name);
 
   bool is_left_behind(const std::string& folder);
-  void return_to(const std::string& folder) { is_left_behind_[folder] = false; }
+  void return_to(const std::string& folder) {
+    require_no_originals(folder, true);
+    is_left_behind_[folder] = false;
+  }
 
   // The other folder with the same notebook to which the program's relative names now lead.
   std::optional<std::string> copy_of(const std::string& folder) const;
-  // Whether its names lead to both.
-  bool is_split(const std::string& folder) const;
+  // Throws Obstacle if this is a copy of a job whose original is still there, and the folder is one
+  // that the program of both would come to, or is coming to now.
+  void require_no_originals(const std::string& folder, bool is_coming) const;
 
  private:
   struct Way {

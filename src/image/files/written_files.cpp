@@ -46,6 +46,27 @@ bool is_made_by_another_rank(const Place& place) {
          !was_given_to_another_rank(place);
 }
 
+// Of this rank, and of the others.
+bool has_note(const Place& place, const std::function<bool(const Note&, bool is_own)>& is_meant) {
+  return std::ranges::any_of(place.all, [&](const auto& book) {
+    return std::ranges::any_of(book.second->own(),
+                               [&](auto& one) { return is_meant(one, true); }) ||
+           std::ranges::any_of(book.second->of_others(),
+                               [&](auto& one) { return is_meant(one, false); });
+  });
+}
+
+// Whether the note says that a command has left what the file now begins with.
+bool begins_as_left(const Note& note, const std::string& real) {
+  return note.kind == Note::Kind::kLeft && note.path == real &&
+         status_unseen(real).size >= note.size &&
+         digest_of_beginning(open_despite_mode(real, O_RDONLY), note.size)[0] == note.number;
+}
+
+bool is_later(const Note& note, bool is_own, Moment moment) {
+  return is_own ? note.moment > moment : note.moment.of_job >= moment.of_job;
+}
+
 }  // namespace
 
 std::string renamed(const std::string& path, const std::string& from, const std::string& to) {
@@ -413,18 +434,15 @@ bool WrittenFiles::is_older_version(const std::string& path, const File& file) {
     return false;
   const std::string real = real_path(path);
   const Index since = file.surveyed ? books_.job_save_at_start() : file.last.stamp.moment.of_job;
-  const auto explains = [&](const Note& note) {
+  return !has_note(books_.find(real), [&](const Note& note, bool) {
     using enum Note::Kind;
     if (note.moment.of_job < since) return false;
     if (note.kind == kName || note.kind == kMoved)
       return is_within(real, note.path) || (note.kind == kMoved && is_within(real, note.text));
-    return note.kind == Note::Kind::kCommand ||
-           (!is_dated_back && note.kind == kBytes &&
-            (note.path == real || note.is_of_file(identity_of(path))));
-  };
-  return std::ranges::none_of(books_.find(real).all, [&](const auto& book) {
-    return std::ranges::any_of(book.second->own(), explains) ||
-           std::ranges::any_of(book.second->of_others(), explains);
+    if (note.kind == kLeft)
+      return (!is_dated_back || note.size == now.size) && begins_as_left(note, real);
+    return !is_dated_back && note.kind == kBytes &&
+           (note.path == real || note.is_of_file(identity_of(path)));
   });
 }
 
@@ -438,21 +456,35 @@ bool WrittenFiles::is_as_the_job_left_it(const std::string& path, const File& fi
     return true;
   const std::string real = real_path(path);
   const std::uint64_t identity = identity_of(path);
-  const auto explains = [&](const Note& note, bool is_own) {
+  return has_note(books_.find(real), [&](const Note& note, bool is_own) {
     using enum Note::Kind;
-    const bool is_later =
-        is_own ? note.moment > stamp.moment : note.moment.of_job >= stamp.moment.of_job;
-    if (note.kind == Note::Kind::kCommand) return is_later;
-    if (note.kind == kName || note.kind == kMoved) return is_later && is_within(real, note.path);
+    const bool has_followed = is_later(note, is_own, stamp.moment);
+    if (note.kind == kLeft) return has_followed && now.exists() && begins_as_left(note, real);
+    if (note.kind == kName || note.kind == kMoved || note.kind == kTaken)
+      return has_followed && is_within(real, note.path);
     return now.exists() && (note.path == real || note.is_of_file(identity)) &&
-           (!is_own || is_later);
-  };
-  return std::ranges::any_of(books_.find(real).all, [&](const auto& book) {
-    return std::ranges::any_of(book.second->own(),
-                               [&](auto& note) { return explains(note, true); }) ||
-           std::ranges::any_of(book.second->of_others(),
-                               [&](auto& note) { return explains(note, false); });
+           (!is_own || has_followed);
   });
+}
+
+// Of a file that is not as the job was seen to leave it. A static tool, or one in the background,
+// changes files unseen, and so does the restore of a backup. Only the user knows which it was.
+bool WrittenFiles::is_commands_doing(const Place& place, const File& file) const {
+  std::string command;
+  const bool has_run = has_note(place, [&](const Note& note, bool is_own) {
+    if (note.kind == Note::Kind::kCommand) command = note.text;
+    return note.kind == Note::Kind::kCommand && is_later(note, is_own, file.last.stamp.moment);
+  });
+  const Moment moment = file.last.stamp.moment;
+  const std::string answer =
+      fmt::format("{}-{}-{}", mark_of_refusal(place), moment.of_job, moment.of_pod);
+  if (!has_run || stat_unseen(answer + ".no")) return false;
+  if (stat_unseen(answer + ".yes")) return true;
+  throw Obstacle(fmt::format(
+      "{0} is gone, or older than the job was seen to leave it. If a command of the program did "
+      "that, such as `{1}`, create {2}.yes and resume. If not, put the newer file back, or create "
+      "{2}.no to get the job's own copy",
+      from_start(place.path), command, answer));
 }
 
 // As refuse_lost asks for. It may have what was written after the save, if that is to be replayed.
@@ -548,6 +580,7 @@ bool WrittenFiles::bring(const std::string& path, bool follows_link) {
     require_no_namesake();  // another rank may have brought its own meanwhile
     place.book->add({Note::Kind::kGiven, real});
   } else {
+    if (was_here && is_commands_doing(place, file)) return file.is_here = true;
     if (!copy) return false;
     if (was_here) set_aside(*place.book, path, 0, status_of(path).size);
     put_copy(path, file, *copy);

@@ -100,6 +100,7 @@ class WrittenFiles {
   void repeat_removals();
   void mend_snapshot(const std::string& path, File& file);
   void rename(const std::string& from, const std::string& to, const Outcome& outcome);
+  bool is_commands_doing(const Place& place, const File& file) const;  // or throws Obstacle
   bool is_older_version(const std::string& path, const File& file);
   bool is_as_the_job_left_it(const std::string& path, const File& file);
   bool is_users_copy(const Place& place, const File& file, bool has_copy) const;

@@ -72,6 +72,14 @@ void add_to_list(Message& message) {
   ::close(list);
 }
 
+void add_removal_to_list(int file) {
+  Message message;
+  if (!read_path(file, message) || message.header.path_bytes + 1 == message.path.size()) return;
+  std::memmove(&message.path[1], message.path.data(), message.header.path_bytes++);
+  message.path[0] = '-';
+  add_to_list(message);
+}
+
 bool is_heard() {
   return std::getenv(kPipeVariable) != nullptr || std::getenv(kListVariable) != nullptr;
 }
@@ -123,6 +131,7 @@ void tell_of_folder(int folder, const char* path) {
 void tell_of_copy(int file) { tell_agent(Header::Kind::kCopy, file); }
 
 void tell_of_removal(int folder, const char* path) {
+  if (std::getenv(kListVariable) != nullptr) tell_by_name(folder, path, add_removal_to_list);
   if (collected_folder() == nullptr) return;
   tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
 }

@@ -15,7 +15,8 @@ inline constexpr const char* kPipeVariable = "POLDER_WRITES";
 inline constexpr const char* kPageVariable = "POLDER_POSITION";
 inline constexpr const char* kCollectsVariable = "POLDER_COLLECTS";  // not empty under --collect
 // Under an MPI program's command, a file to which each path is appended too, with a zero after it.
-// A folder stands for itself alone there if its path ends in a slash.
+// A folder stands for itself alone there if its path ends in a slash. One that is about to be
+// removed has a minus before it.
 inline constexpr const char* kListVariable = "POLDER_WRITTEN_NAMES";
 
 // Of the folder in which `--collect` keeps its books, and which no process under a worker sees.

@@ -121,7 +121,7 @@ void runs_a_command_beside_a_frame() {
   if (rank == 0) std::system(get("../command").c_str());
 }
 
-void log_between_gates(const char* command) {
+void log_between_gates(int commander) {
   const auto log = [](const char* row) {
     if (rank == 0) std::ofstream("log", std::ios::app) << row;
   };
@@ -130,14 +130,16 @@ void log_between_gates(const char* command) {
   log("b");
   gate("middle");
   log("c");
-  if (rank == 0 && command != nullptr) must(std::system(command) == 0);
+  if (commander > 0) MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == commander) must(std::system(get("../command").c_str()) == 0);
   gate("fault");
   log("d");
   if (rank == 0) say(get("log"));
 }
 
-void logs_between_gates() { log_between_gates(nullptr); }
-void logs_beside_a_command() { log_between_gates("true"); }
+void logs_between_gates() { log_between_gates(-1); }
+void logs_beside_a_command() { log_between_gates(0); }
+void logs_beside_anothers_command() { log_between_gates(1); }
 
 void reads_its_large_restart() {
   if (rank == 0) put("restart", std::string(2 << 20, 'n'));
@@ -519,6 +521,7 @@ int main(int count, char** words) {
                    CASE(merges_large_parts),
                    CASE(logs_between_gates),
                    CASE(logs_beside_a_command),
+                   CASE(logs_beside_anothers_command),
                    CASE(reads_its_large_restart),
                    CASE(runs_a_command_beside_a_frame),
                    CASE(overwrites_as_fortran_does),

@@ -8,3 +8,8 @@ endforeach()
 add_library(held_syncs MODULE held_syncs.cpp)
 target_compile_options(held_syncs PRIVATE -fno-sanitize=all)
 set_target_properties(held_syncs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+add_executable(c-scribe scribes/scribe.c)
+target_link_libraries(c-scribe PRIVATE polder::c)
+add_executable(cpp-scribe scribes/scribe.cpp)
+target_link_libraries(cpp-scribe PRIVATE polder::polder)

@@ -12,6 +12,7 @@
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
 #include "os/ipc/shared_memory.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 
 namespace polder {
@@ -73,6 +74,9 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     if (evicted) {
       reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
       options.hints = driver.peers();
+    } else if (resumes_at_once(*ending) && !options.job_directory) {  // or its launcher does it
+      reporter.say(ending->reason);
+      options.is_resume_attempt = true;
     } else if (is_resumable(*ending) && options.resume_attempts > 0) {
       reporter.say(fmt::format(
           "{}{}. Resuming", ending->outcome == Outcome::kHalted ? "halted: " : "", ending->reason));

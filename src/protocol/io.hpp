@@ -39,6 +39,12 @@ struct Stalled {
   std::string what;  // follows the machine's name
 };
 
+// See lifecycle/going_back.hpp.
+struct MustGoBack {
+  std::string why;
+  bool may_have_miswritten = false;  // as in Ending
+};
+
 struct WorkerSaid {
   Rank rank{};
   FromWorker message;
@@ -47,14 +53,16 @@ struct WorkerSaid {
 // Comes after all that the worker said. Never for a worker that StopWorker ended.
 struct WorkerEnded {
   Rank rank{};
-  bool success = false;  // exit status 0
-  bool killed = false;   // by a signal that as a rule comes from outside
-  std::string how;       // as in "exited with status 3: <the end of its standard error>"
+  bool success = false;     // exit status 0
+  bool killed = false;      // by a signal that as a rule comes from outside
+  std::string how;          // as in "exited with status 3: <the end of its standard error>"
+  bool has_lapsed = false;  // its lease has, which killed it
 };
 
 // Some worker is about to write or remove a file. Comes before all that it says afterwards.
 struct FileChanged {
   bool follows_a_loop = false;  // or is in one. Otherwise the program may only be starting
+  bool is_unnoted = false;      // the note that later replays go by could not be written
 };
 
 // A key under kWatchedPrefix. May be late, repeated or stale, but the newest comes in the end.
@@ -143,13 +151,14 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                           input::StoreExamined, input::FileWritten, input::RecordWritten,
-                           input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-                           input::Printed, input::PrintFailed, input::Probed, input::Weighed,
-                           input::StopAsked, input::DrainAsked, input::Flowing, input::Stalled,
-                           input::ResultsDelivered, input::EntrySet, input::FileChanged>;
+using Input =
+    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                 input::StoreExamined, input::FileWritten, input::RecordWritten,
+                 input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
+                 input::Printed, input::PrintFailed, input::Probed, input::Weighed,
+                 input::StopAsked, input::DrainAsked, input::Flowing, input::Stalled,
+                 input::MustGoBack, input::ResultsDelivered, input::EntrySet, input::FileChanged>;
 
 namespace effect {
 

@@ -8,6 +8,7 @@
 #include "protocol/lifecycle/applicant.hpp"
 #include "protocol/lifecycle/ending_broadcast.hpp"
 #include "protocol/lifecycle/ending_proposal.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/lifecycle/spare_file_server.hpp"
 #include "protocol/membership/departure.hpp"
@@ -156,6 +157,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::Stalled& stalled) {
             context_.conclude(Outcome::kHalted, context_.self.name + " " + stalled.what);
           },
+          [&](input::MustGoBack& cause) { go_back(context_, cause); },
           [&](input::WorkerSaid& said) { take(std::move(said)); },
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
@@ -571,7 +573,7 @@ void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.decisions.named_by_a_halt();
   // Where one disk takes no writes, its partner's may not either.
-  if (pod_member_ && !ending.was_saved_first && !has_disk_failed_)
+  if (pod_member_ && !ending.was_saved_first && ending.times_back == 0 && !has_disk_failed_)
     ending.in_memory = context_.decisions.in_memory();
   ending.was_asked = ending.was_asked || context_.decisions.stopping;
   // A run goes on without a machine that has no seat in it.
@@ -596,6 +598,7 @@ void Machine::Parts::end(Ending ending) {
   if (proposal_ && proposal_->ending().reason == ending.reason) {
     const char* kind = ending.outcome == Outcome::kFinished ? "finish"
                        : ending.outcome == Outcome::kFailed ? "fail"
+                       : resumes_at_once(ending)            ? "go_back"
                                                             : "halt";
     context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
   }
@@ -603,6 +606,7 @@ void Machine::Parts::end(Ending ending) {
   ending.was_asked = ending.was_asked || context_.decisions.stopping;
   context_.decisions.merge({.job_save = ending.job_save, .secured = ending.job_save});
   if (ending.outcome == Outcome::kFinished) cause_holder_.note_finish();
+  record_going_back(context_, ending);
   ending_broadcast_.emplace(context_, ending);
   for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);
   if (!pod_member_) return applicant_.close(ending);

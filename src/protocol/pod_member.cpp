@@ -119,6 +119,7 @@ void PodMember::enter_view() {
   }
   hang_watch_.enter_view();
   triage_.enter_view();
+  seat_lease_.enter_view(view());
   publication_store_.note_new_view();
   observations_.enter_view();
   causes_.enter_view();
@@ -220,6 +221,7 @@ void PodMember::obey(Orders orders) {
   pod_summaries_.learn(std::exchange(orders.summaries, {}));
   term_->ordered = context_.now;
   term_->orders_sent_at = orders.sent_at;
+  seat_lease_.note_orders(orders.longest_silence);
   // Until the leader has heard from all, it knows less than this machine does.
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
@@ -308,11 +310,16 @@ void PodMember::note_end(const input::WorkerEnded& ended) {
   if (!is_running(ended.rank) || failure_) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
-  if (position) triage_.note_death(ended, *position, orders_.standing.base);
+  if (position && ended.has_lapsed) {
+    term_->lapse = fmt::format("the lease of rank {} lapsed", index(ended.rank));
+  } else if (position) {
+    triage_.note_death(ended, *position, orders_.standing.base);
+  }
 }
 
 // A replay's write may undo a later one of a survivor, which must then make that again.
 void PodMember::note_change(const input::FileChanged& change) {
+  context_.decisions.lacks_notes |= change.is_unnoted;
   bool is_in_a_replay = false;
   for (auto& [seat, seat_workers] : workers_by_seat_)
     is_in_a_replay |= seat_workers.note_change(change);
@@ -446,6 +453,7 @@ void PodMember::think() {
   if ((orders_.standing.all_running || is_idle) && term_->has_orders)
     publication_store_.keep_mirrored();
   copier_.sweep();
+  seat_lease_.think(view());
   hang_watch_.think(orders_);
   report();
   if (term_->leader) lead();
@@ -563,6 +571,7 @@ void PodMember::change_view_if_needed() {
       view_changer.propose(*cure, base);
     return;
   }
+  if (!term_->lapse.empty()) return view_changer.propose({.fault = term_->lapse}, base);
   if (term_->needs_all_to_replay) return view_changer.propose({}, base);
   if (!term_->leader) return;
   const Orders::Standing& pod = orders_.standing;
@@ -628,7 +637,8 @@ void PodMember::close(const Ending& ending) {
   last.printed_bytes = std::max(last.printed_bytes, ending.printed_bytes);
   disk_recorder_.write(std::move(last));
   if (outcome == Outcome::kFinished) image_store_.files().delete_all();
-  if ((outcome == Outcome::kHalted || outcome == Outcome::kUnknown) && !ending.was_saved_first)
+  if ((outcome == Outcome::kHalted || outcome == Outcome::kUnknown) && !ending.was_saved_first &&
+      ending.times_back == 0)
     image_store_.write_own_saves(orders_.standing.base,
                                  !observations_.has_observed() && !context_.plan->causes);
 }

@@ -8,6 +8,7 @@
 #include "protocol/membership/failure_detector.hpp"
 #include "protocol/membership/hang_watch.hpp"
 #include "protocol/membership/rank_mover.hpp"
+#include "protocol/membership/seat_lease.hpp"
 #include "protocol/membership/view_changer.hpp"
 #include "protocol/observations/causes.hpp"
 #include "protocol/rounds/printer.hpp"
@@ -54,6 +55,7 @@ class PodMember {
   Pod pod() const { return pod_; }
   Position position() const;  // of the pod's slowest worker, and never from an earlier view
   bool is_protected() const;  // by the leader's word, unless this machine has cause to doubt it
+  const Lease& lease() const { return seat_lease_.lease(); }
   bool is_root() const { return job_leader_.has_value(); }
   const PodSummaries& pod_summaries() const { return pod_summaries_; }
   CopyReceiver& copy_receiver() { return copy_receiver_; }
@@ -75,6 +77,7 @@ class PodMember {
     bool has_orders = false;
     bool had_changed_files = false;  // as in its report
     bool needs_all_to_replay = false;
+    std::string lapse;  // of a worker's lease, which is nobody's fault
     ConditionTimer restoring;
     std::map<Seat, ReplayTimer> replay_timers;
     Report::Standing reported;
@@ -134,6 +137,7 @@ class PodMember {
                  [this](Rank rank, const std::string& what) { hold(rank, {what}); }};
   HangWatch hang_watch_{
       context_, triage_, {workers_by_seat_, reads_, read_server_, causes_, pod_summaries_}};
+  SeatLease seat_lease_{context_};
   std::optional<Term> term_;
   std::optional<JobLeader> job_leader_;
 

@@ -20,6 +20,7 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
 
   status.pod = pod_member->pod();
   status.is_root = pod_member->is_root();
+  status.lease = pod_member->lease();
   if (const Orders::Standing* orders = pod_member->orders()) {
     status.base_ordinal = orders->base.position.ordinal();
     status.is_hurried = context.decisions.undrained || !orders->park_at.empty();

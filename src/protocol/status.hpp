@@ -1,7 +1,8 @@
-// How the job stands, for people. The protocol never acts on it.
+// How the job stands, for people and the agent. The protocol never acts on it.
 #pragma once
 
 #include "protocol/messages/records.hpp"
+#include "protocol/timer.hpp"
 
 namespace polder {
 
@@ -15,6 +16,12 @@ struct PodStatus {
   bool is_protected = false;
   bool recovering = false;
   std::optional<Position> start;  // of the view's workers. Only the pod's own members know it
+};
+
+// While this machine's workers may change files, by the clock of its inputs.
+struct Lease {
+  Time begin;
+  Time end;
 };
 
 // What one machine knows of the job. News of other pods is up to a second old.
@@ -40,6 +47,7 @@ struct Status {
   std::optional<Exclusion> exclusion;   // while this machine is kept out
   std::uint64_t seat_save_bytes = 0;    // and for each copy of a save
   bool has_stencil = false;             // as in JobDecisions
+  Lease lease;                          // not in reports
 };
 
 // A spare has no pod member.

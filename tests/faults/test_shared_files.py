@@ -37,8 +37,8 @@ class Folder:
         self.path = path
         (path / "out").mkdir()
 
-    def start(self, body, save_every=1000):
-        options = f"--save-every job={save_every} --save-every pod=1000"
+    def start(self, body, save_every=1000, more=""):
+        options = f"--save-every job={save_every} --save-every pod=1000 {more}"
         command = script(self.path, PRELUDE + textwrap.dedent(body))
         self.job = self.start_job(
             f"--shape 2x3 --local 6 --spares 1 --dead-after 20 {options}",
@@ -60,14 +60,18 @@ class Folder:
     def open(self, gate):
         (self.path / gate).touch()
 
-    def crash(self, rank=None):
+    def crash(self, rank=None, awaits_rollback=True):
         status = self.job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
         before = status["pods"][1]["rollbacks"]
         machines = [one for one in status["machines"] if one["pod"] == 1]
         if rank is not None:
             machines = [one for one in machines if one["workers"][0]["rank"] == rank]
         self.job.signal_machine(machines[0])
-        self.job.wait_for(lambda now: now["pods"][1]["rollbacks"] > before)
+        if awaits_rollback:
+            self.job.wait_for(lambda now: now["pods"][1]["rollbacks"] > before)
+
+    def causes_of_going_back(self):
+        return [event["text"] for event in self.job.events() if event["kind"] == "go_back"]
 
     def finish(self):
         """Returns all files' texts, and None for each folder."""
@@ -210,8 +214,7 @@ def test_a_part_that_was_never_written_is_written_behind_a_pod_that_ran_ahead(fo
     assert folder.finish() == {"table": "05"}
 
 
-@pytest.fixture
-def reads_a_version_that_is_gone(folder):
+def test_a_replay_that_needs_a_version_that_is_gone_takes_all_pods_back(folder):
     body = """
         for step in job.supersteps(5):
             if (step.number, job.rank) in [(0, 3), (1, 0), (3, 0)]:
@@ -223,25 +226,13 @@ def reads_a_version_that_is_gone(folder):
     """
     folder.start(body)
     folder.await_gate("go")
-    folder.crash()
-    return body
-
-
-@pytest.mark.xfail(strict=True, reason="old versions of a file are not kept")
-def test_a_replay_reads_a_version_that_is_gone(folder, reads_a_version_that_is_gone):
+    folder.crash(awaits_rollback=False)
+    folder.await_gate("go", ranks=12)
     folder.open("go")
     assert folder.finish() == {"table": "superstep 3", "copy": "superstep 1"}
-
-
-def test_a_replay_that_reads_a_version_that_is_gone_fails_by_name(
-    folder, reads_a_version_that_is_gone
-):
-    job, body = folder.job, reads_a_version_that_is_gone
-    assert job.finish().status == 1
-    assert f"a replay needs {folder.path}/out/table as it was" in job.stderr
-    folder.open("go")
-    folder.start(body)
-    assert folder.finish() == {"table": "superstep 3", "copy": "superstep 1"}
+    [cause] = folder.causes_of_going_back()
+    assert f"a replay needs {folder.path}/out/table as it was" in cause
+    assert "gives up promise 4 for promise 5" in cause
 
 
 def change_in_the_middle_of_a_repeat(folder, has_versions):
@@ -268,28 +259,16 @@ def change_in_the_middle_of_a_repeat(folder, has_versions):
     folder.crash()
     folder.await_gate("close", ranks=1)
     folder.open("go")
-    return job, body
 
 
-NO_LOCK = pytest.mark.xfail(strict=True, reason="a sound pod does not wait for a replay")
-
-
-@pytest.mark.parametrize("has_versions", [False, pytest.param(True, marks=NO_LOCK)])
+@pytest.mark.parametrize("has_versions", [False, True])
 def test_a_first_change_in_the_middle_of_a_repeat_stands(folder, has_versions):
     change_in_the_middle_of_a_repeat(folder, has_versions)
     assert folder.finish() == {"table": "later"}
+    assert len(folder.causes_of_going_back()) == has_versions
 
 
-def test_a_first_change_in_the_middle_of_a_repeat_fails_by_name_and_the_resume_is_right(folder):
-    job, body = change_in_the_middle_of_a_repeat(folder, has_versions=True)
-    assert job.finish().status == 1
-    assert f"{folder.path}/out/table may be wrong" in job.stderr
-    assert job.status()["saved"] == 3
-    folder.start(body, save_every=3)
-    assert folder.finish() == {"table": "later"}
-
-
-def test_a_rename_of_a_version_that_a_replay_has_put_back_fails_by_name(folder):
+def test_a_rename_of_a_version_that_a_replay_has_put_back_takes_all_pods_back(folder):
     body = """
         for step in job.supersteps(6):
             if step.number in (3, 4) and job.rank == 3:
@@ -310,10 +289,9 @@ def test_a_rename_of_a_version_that_a_replay_has_put_back_fails_by_name(folder):
     folder.crash()
     folder.await_gate("midway", ranks=1)
     folder.open("go")
-    assert job.finish().status == 1
-    assert f"{folder.path}/out/latest may be wrong" in job.stderr
-    folder.start(body, save_every=3)
     assert folder.finish() == {"warning": "superstep 4"}
+    [cause] = folder.causes_of_going_back()
+    assert f"{folder.path}/out/latest" in cause
 
 
 def test_a_draft_that_a_crash_has_left_is_written_and_renamed_on_the_way_back(

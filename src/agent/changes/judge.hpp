@@ -26,6 +26,7 @@ struct Run {
   std::vector<Moment> origins;  // by pod
   bool may_differ = false;      // from the earlier runs, in its program or inputs
   bool accepts_incomplete_save = false;
+  bool resumes_a_halt = false;  // as in Plan
   bool sees_all_files = false;  // of the earlier runs, on every machine
 };
 

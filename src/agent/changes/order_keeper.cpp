@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "os/files/files.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 
 namespace polder::changes {
 namespace {
@@ -97,9 +98,10 @@ void OrderKeeper::begin(const Plan& plan) {
     context_.run.origins.push_back(moment_in(page_at(origin.position), context_.run.shape));
   context_.run.origins.resize(context_.run.shape.pod_count(),
                               origin_of_unwatched_pods(plan, context_.run.origins.at(0)));
-  context_.run.may_differ =
-      options_.settings.accept_changed_program || options_.settings.accept_changed_inputs;
   context_.run.accepts_incomplete_save = options_.settings.accept_incomplete_save;
+  context_.run.may_differ = options_.settings.accept_changed_program ||
+                            options_.settings.accept_changed_inputs || may_write_otherwise(plan);
+  context_.run.resumes_a_halt = plan.resumes_a_halt;
 
   shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
   std::error_code left;
@@ -140,7 +142,7 @@ std::string OrderKeeper::answer(const input_socket::Question& question) {
 
 std::optional<input::FileChanged> OrderKeeper::take_change() {
   if (!has_change_ || !has_change_.exchange(false)) return std::nullopt;
-  return input::FileChanged{has_change_after_a_loop_.exchange(false)};
+  return input::FileChanged{has_change_after_a_loop_.exchange(false), lacks_notes_};
 }
 
 void OrderKeeper::close_repeats_soon() {
@@ -177,9 +179,10 @@ Notebook& OrderKeeper::notebook_for(const std::string& name) {
 void OrderKeeper::try_writing(const std::function<void()>& notes) try {
   notes();
 } catch (const std::system_error& error) {
-  if (std::exchange(has_hinted_, true)) return;
-  handlers_.hint(fmt::format(
-      "{}. Until that works, a replay may undo another pod's change to a file", error.what()));
+  if (lacks_notes_.exchange(true)) return;
+  has_change_ = true;
+  handlers_.hint(
+      fmt::format("{}. So a crash will take all pods back to the job save", error.what()));
 }
 
 // The folder of `--local` holds one job, so other notebooks there are of jobs that it has replaced.

@@ -68,7 +68,7 @@ class OrderKeeper {
   std::map<std::string, Notebook*> notebook_by_folder_;
   std::map<Rank, std::uint32_t> numbers_;
   std::map<std::uint32_t, WorkerChanges> workers_;
-  bool has_hinted_ = false;
+  std::atomic<bool> lacks_notes_ = false;
   std::atomic<bool> has_change_ = false;
   std::atomic<bool> has_change_after_a_loop_ = false;
 };

@@ -63,7 +63,8 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
                      [this](const NamedEntry& entry) {
                        on_input_(input::EntrySet{kAcceptedEntry, entry});
                      }),
-           posted_to(loop, [this](const std::string& why) { on_input_(input::DiskFailed{why}); })}),
+           posted_to(loop, [this](const std::string& why) { on_input_(input::DiskFailed{why}); }),
+           posted_to(loop, [this](const input::MustGoBack& cause) { on_input_(cause); })}),
       thread_([this] {
         const auto until_stopped = asio::make_work_guard(server_loop_);
         server_loop_.run();

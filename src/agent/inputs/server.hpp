@@ -25,6 +25,7 @@ class Server {
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
     std::function<void(NamedEntry)> accepted;
     std::function<void(std::string)> disk_failed;
+    std::function<void(input::MustGoBack)> must_go_back;  // nor after this
   };
 
   Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,

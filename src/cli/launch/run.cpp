@@ -29,6 +29,7 @@
 #include "os/net/address.hpp"
 #include "os/net/job_key.hpp"
 #include "os/process/process.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 
 namespace polder {
 namespace {
@@ -155,7 +156,8 @@ bool have_most_reported(const std::filesystem::path& directory, const Fleet& fle
 
 constexpr Duration kFirstPause = std::chrono::seconds(1);
 
-// Launches the job, and again after each halt that --resume-attempts covers.
+// Launches the job, and again after each halt that resumes at once or that --resume-attempts
+// covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) settings.own_job = name_new_job(options);
   const auto run = [&] {
@@ -187,13 +189,14 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     while (ending.may_pass && attempts > 0 && !signals().ask_to_end() &&
            Time::clock::now() < called + pause)
       std::this_thread::sleep_for(kFirstPause / 10);
+    if (resumes_at_once(ending)) ++attempts;
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return out_of_reach.value_or(ending);
     }
-    terminal().say(ending.remains == Remains::kNothing
-                       ? describe(ending)
-                       : fmt::format("halted: {}. Resuming", ending.reason));
+    terminal().say(ending.remains == Remains::kNothing ? describe(ending)
+                   : resumes_at_once(ending)           ? ending.reason
+                                             : fmt::format("halted: {}. Resuming", ending.reason));
     const auto began = last_run(options.directory);
     if (!settings.first_run) settings.first_run = began;
     if (began) settings.reported_save = save_reported_by_hosts(options.directory);

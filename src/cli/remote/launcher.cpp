@@ -18,6 +18,7 @@
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/process/process.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 
 namespace polder {
 namespace {
@@ -335,7 +336,8 @@ JobStatus RemoteRun::let_agents_exit(const Ending& ending) {
   is_closing_ = true;
   note_silent_machines();
   signal_all(SIGUSR2);
-  const bool tries_again = options_.resume_attempts > 0 && is_resumable(ending);
+  const bool tries_again =
+      resumes_at_once(ending) || (options_.resume_attempts > 0 && is_resumable(ending));
   const Time last_call = tries_again ? Time::clock::now() + kLastCallTime : Time::max();
   for (Time deadline = Time::max(); !processes_.empty() && Time::clock::now() < deadline;) {
     job = look(kLookGap);

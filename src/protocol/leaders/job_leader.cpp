@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/leaders/pod_tree.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 
 namespace polder {
 namespace {
@@ -55,6 +56,11 @@ bool JobLeader::was_missed(Superstep line) const {
 void JobLeader::think(const Progress& own) {
   voter_watch_.think();
   if (is_outvoted()) return;
+  // Word of the missing note has come with the first summary from beyond its change.
+  const auto has_replayed = [](const Summary& pod) { return pod.edition.first > ViewNumber{}; };
+  if (decisions_.lacks_notes && (context_.plan->resumes_a_halt ||
+                                 std::ranges::any_of(pod_summaries_.summaries(), has_replayed)))
+    return go_back(context_, {"a replay would lack notes on files, which could not be written"});
   const auto by_job_progress = [](const Summary& pod) {
     const Progress& progress = pod.spread.fastest[kJobLevel];
     return std::pair(progress.sent, progress.superstep);
@@ -217,8 +223,11 @@ bool JobLeader::are_disks_behind() const {
 
 bool JobLeader::is_job_save_due() const {
   if (decisions_.storing > decisions_.job_save) return was_missed(decisions_.storing);
-  const Duration spacing = std::max({kJobSaveSpacing * pod_summaries_.save_cost(),
-                                     kStandstillSpacing * stood_still_, kShortestJobSaveGap});
+  Duration spacing = std::max({kJobSaveSpacing * pod_summaries_.save_cost(),
+                               kStandstillSpacing * stood_still_, kShortestJobSaveGap});
+  // In such a job only a job save bounds what a crash costs.
+  if (has_ever_gone_back(*context_.plan))
+    spacing = std::min(spacing, pod_summaries_.save_interval());
   return stop_after_ || lacks_a_file() || are_disks_behind() || context_.now - stored_ >= spacing;
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/leaders/order_sender.hpp"
 
 #include "protocol/membership/failure_detector.hpp"
+#include "protocol/membership/seat_lease.hpp"
 
 namespace polder {
 namespace {
@@ -48,6 +49,7 @@ void OrderSender::send(const Orders::Standing& standing, const std::vector<Order
 
   Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
   orders.sent_at = context_.now.time_since_epoch();
+  orders.longest_silence = longest_silence_in(context_, view_);
   for (const auto& [id, report] : reports) {
     orders.has_an_idle_seat |= report.has_an_idle_seat;
     orders.has_a_second_try |= report.has_a_second_try;

@@ -8,6 +8,7 @@
 
 #include "model/errors.hpp"
 #include "protocol/lifecycle/first_mark.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/seating.hpp"
 
@@ -241,7 +242,8 @@ bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
   DiskRecord last = with_reported_save(settings, *past.last);
-  Origins origins = newest_whole(settings, last, disks, Usable::kAllSaves);
+  Origins origins = newest_whole(settings, last, disks,
+                                 has_gone_back(last) ? Usable::kOnlyLines : Usable::kAllSaves);
   const bool is_chosen =
       std::ranges::any_of(disks, [](const Volunteer& disk) { return !disk.resume_from.empty(); });
   const Superstep unrecorded = !is_chosen ? save_of_lost_records(past, disks) : Superstep{};

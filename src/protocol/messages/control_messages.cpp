@@ -26,6 +26,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   std::erase_if(heirs, [&](const auto& heir) { return !voters.includes(heir.first); });
   for (const auto& [pod, view] : other.followed) followed[pod] = std::max(followed[pod], view);
   observes = observes || other.observes;
+  lacks_notes = lacks_notes || other.lacks_notes;
   needs_causes = needs_causes || other.needs_causes;
   shown_causes = std::max(shown_causes, other.shown_causes);
   last_line = std::max(last_line, other.last_line);

@@ -46,6 +46,7 @@ struct JobDecisions {
   NamedEntry shown_causes;    // the mark of that log, once this run has synced one
 
   bool has_stencil = false;  // so a seat may go on while its pod-mates start again
+  bool lacks_notes = false;  // on some change to a file, so no replay is known to be exact
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
   Duration longest_step{};   // for which a seat has computed between two rounds, rounded up
@@ -78,7 +79,7 @@ struct JobDecisions {
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
                 printed_bytes, has_kept_lines, first_kept_byte, followed, heirs, shown_causes,
-                recalls, has_stencil, redone)
+                recalls, has_stencil, redone, lacks_notes)
 };
 
 // The slowest and the fastest of some workers.
@@ -289,8 +290,9 @@ struct Orders {
   Duration sent_at{};               // by the leader's clock
   bool has_an_idle_seat = false;    // the pod
   bool has_a_second_try = false;
+  Duration longest_silence{};  // of its members, for their leases
   POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat,
-                has_a_second_try)
+                has_a_second_try, longest_silence)
 };
 
 // A view that the store has committed, passed on in case the receiver's watch is behind.

@@ -328,8 +328,12 @@ struct Ending {
   // A failure over something outside the program. The job resumes even if it has no save, since a
   // new one would change its files twice.
   bool awaits_mending = false;
+  // Unless it is 0, all pods go back to the job save. It counts the times since a new one.
+  std::uint32_t times_back = 0;
+  bool may_have_miswritten = false;  // since that save, so the resume trusts no bytes of files
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass, was_before_a_run, printed_bytes, job, awaits_mending)
+                was_alone, may_pass, was_before_a_run, printed_bytes, job, awaits_mending,
+                times_back, may_have_miswritten)
 };
 
 }  // namespace polder

@@ -1,18 +1,16 @@
-# An edit of a large input that is undone between two checks goes unseen
-
-**Open** for mappings, for `fgets`, `fscanf` and the like, and for MPI programs. Fixed for `read`, `pread` and `fread`.
+# An edit of a large input that is undone between two checks went unseen
 
 **Found by** reading the code, by a model.
 
-**How it showed.** A worker reads the edited byte, and the job ends with status 0. So it can if the file is beyond the newest 512, and is deleted after the edit.
+**How it showed.** A worker read the edited byte, and the job ended with status 0. So it could if the file was beyond the newest 512 and was deleted after the edit, or if NFS answered with an old time stamp.
 
-**Cause.** All that is left is another time stamp, as after a `touch`, or nothing.
+**Cause.** All that is left is another time stamp, as after a `touch`, and that passed as harmless.
 
-**Fix.** The preloaded library looks at the file's time of change around each of those reads. If it has moved, the agent compares the bytes before the read returns. `pread` then reads again.
-For the other two an edit still passes if it begins after the call does, and is undone before the agent has read that far.
+**Fix.** A new stamp on the same bytes takes all pods back to the job save, and the input is read from a private copy from then on. The agent keeps every descriptor that its limit allows, and asks the file server anew before a save.
+[Foreign changes](../foreign-changes.md) has the options and what remains.
 
-inotify does not serve: `touch -m`, and a feed that writes the same bytes again, raise the same event as an edit, and must not end a forecast. A load through a mapping makes no call.
+**What failed.** The first fix looked at the stamp around each `read`, `pread` and `fread`. It missed mappings, `fgets` and MPI programs, and is deleted.
 
-**Cost.** One or two `fstat` for each such read of a file. After a touch, a read waits until the agent has read the whole file.
+**Cost.** A touch of a large input costs the work since the job save, once.
 
-**Test.** `test_an_edit_that_is_undone_at_once_is_noticed` in `tests/faults/test_updated_inputs.py`. Its case of a mapping is expected to fail.
+**Test.** `test_an_edit_that_is_undone_at_once_costs_only_time` in `tests/faults/test_updated_inputs.py`, `tests/mpi/test_mpi_inputs.py`, and `InputChecker` and `ManyInputs` in `tests/agent/input_checker_test.cpp`.

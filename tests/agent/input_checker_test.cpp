@@ -3,10 +3,13 @@
 #include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 
 #include <deque>
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "agent/disk/migration/old_ledgers.hpp"
@@ -16,6 +19,17 @@
 #include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+
+// As NFS, this answers from a cache unless it is told not to.
+static std::optional<std::map<int, struct statx>> cached_stamps;
+extern "C" int statx(int folder, const char* path, int flags, unsigned mask,  // NOLINT
+                     struct statx* status) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_statx, folder, path, flags, mask, status));
+  if (cached_stamps && (flags & (AT_EMPTY_PATH | AT_STATX_FORCE_SYNC)) == AT_EMPTY_PATH &&
+      cached_stamps->contains(folder))
+    *status = cached_stamps->at(folder);
+  return result;
+}
 
 namespace polder::inputs {
 namespace {
@@ -46,8 +60,9 @@ struct Machine {
   void tell(Machine& other) { other.checker.learn(checker.take_news()); }
 
   std::vector<std::string> command{"sh"};
+  fs::path folder;
   Contents contents;
-  Checker checker{command, contents};
+  Checker checker{command, contents, folder};
 };
 
 class InputChecker : public ::testing::Test {
@@ -334,15 +349,97 @@ TEST_F(InputChecker, CopiesASmallFileThatItHasHeardOfBeforeTheCopy) {
   EXPECT_EQ(read_file(shown), "drizzle");
 }
 
+TEST_F(InputChecker, TrustsNoCachedStampBeforeWhatLasts) {
+  let_rest(terrain);
+  one.ask(Act::kDeclare, terrain);
+  cached_stamps.emplace();
+  for (const fs::path& link : fs::directory_iterator("/proc/self/fd")) {
+    if (std::error_code closed; fs::equivalent(link, terrain, closed))
+      ::statx(AT_FDCWD, link.c_str(), 0, STATX_ALL, &(*cached_stamps)[std::stoi(link.filename())]);
+  }
+  std::fstream(terrain) << "T";
+  EXPECT_NO_THROW(one.checker.check_files(Check::kQuick));
+  for (const Check check : {Check::kForALine, Check::kFull})
+    EXPECT_THAT([&] { one.checker.check_files(check); }, refuses("terrain has changed"));
+  cached_stamps.reset();
+}
+
+TEST_F(InputChecker, ServesAPrivateCopyOnceAnInputWasInDoubt) {
+  const fs::path tile = folder / "tiles" / "0";
+  fs::create_directory(tile.parent_path());
+  fs::rename(terrain, tile);
+  one.ask(Act::kDeclare, tile.parent_path());
+  one.checker.note_doubt(InDoubt(tile, ""));
+  Machine next{.folder = folder};
+  one.tell(next);
+  const std::string copy = next.ask(Act::kOpen, tile).other_path;
+  if (const fs::space_info disk = fs::space(folder); disk.available < disk.capacity / 9)
+    GTEST_SKIP();
+  std::fstream(tile) << "T";
+  EXPECT_TRUE(read_file(copy).starts_with("terrain"));
+  std::fstream(tile) << "t";
+  EXPECT_NO_THROW(next.checker.check_files(Check::kFull));
+}
+
+// The oracle knows what each act does to the bytes that a reader of the open file gets.
+TEST_F(InputChecker, PassesAnInputOnlyIfItsBytesWereTheSameAllTheTime) {
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    fs::path name = folder / std::to_string(seed);
+    fs::copy(terrain, name);
+    let_rest(name);
+    Machine machine{.command = {"sh", name}};
+    machine.ask(Act::kOpen, name);
+    const Descriptor file(::open(name.c_str(), O_WRONLY | O_CLOEXEC));
+    bool differs = false;
+    bool has_differed = false;
+    bool is_stamped = false;
+    for (unsigned acts = 1 + random() % 4; acts > 0; --acts) {
+      const unsigned act = random() % 6;
+      if (act < 2) ASSERT_EQ(::pwrite(file.get(), (differs = !differs) ? "T" : "t", 1, 0), 1);
+      if (act == 2) ::futimens(file.get(), nullptr);
+      if (act == 3) ::fchmod(file.get(), 0600 + acts);
+      if (act == 4) fs::rename(name, name.native() + "-moved");
+      if (act == 4) name += "-moved";
+      if (act == 5 && !differs && name.filename() == std::to_string(seed))
+        machine.ask(Act::kOpen, name);
+      has_differed |= differs;
+      is_stamped |= act <= 2;
+    }
+    const auto check = [&] { machine.checker.check_files(Check::kQuick); };
+    SCOPED_TRACE(seed);
+    if (differs) {
+      EXPECT_THAT(check, refuses("has changed"));
+    } else if (has_differed) {
+      EXPECT_THROW(check(), InDoubt);
+    } else if (!is_stamped) {
+      EXPECT_NO_THROW(check());
+    }
+    fs::remove(name);
+  }
+}
+
+TEST_F(InputChecker, DoubtsAnInputWhoseTimeWasPutBack) {
+  let_rest(terrain);
+  one.ask(Act::kDeclare, terrain);
+  fs::last_write_time(terrain, fs::last_write_time(terrain));
+  EXPECT_THROW(one.checker.check_files(Check::kQuick), InDoubt);
+}
+
 class ManyInputs : public InputChecker {
  protected:
-  static constexpr std::size_t kFiles = 3 * HeldFiles::kMostDescriptors;
+  static constexpr std::size_t kFiles = 3 * HeldFiles::kMostInQuickCheck;
 
   static std::ptrdiff_t open_descriptors() {
     return std::distance(fs::directory_iterator("/proc/self/fd"), {});
   }
 
-  void SetUp() override {
+  ManyInputs() { ::getrlimit(RLIMIT_NOFILE, &limit); }
+  ~ManyInputs() override { ::setrlimit(RLIMIT_NOFILE, &limit); }
+
+  void read_all(rlim_t most_open_files = 4096) {
+    const rlimit lower{most_open_files, limit.rlim_max};
+    ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &lower), 0);
     fs::create_directory(tiles);
     for (std::size_t at = 0; at < kFiles; ++at) std::ofstream(tiles / std::to_string(at)) << at;
     one.ask(Act::kDeclare, terrain);
@@ -350,20 +447,24 @@ class ManyInputs : public InputChecker {
     for (std::size_t at = 0; at < kFiles; ++at) one.ask(Act::kOpen, tiles / std::to_string(at));
   }
 
+  rlimit limit{};
   fs::path tiles = folder / "tiles";
   std::ptrdiff_t open_before = open_descriptors();
 };
 
 TEST_F(ManyInputs, TakeABoundedNumberOfDescriptors) {
-  EXPECT_EQ(open_descriptors() - open_before, HeldFiles::kMostDescriptors + 1);
+  read_all();
+  EXPECT_EQ(open_descriptors() - open_before, 4096 / 8 + 1);
 }
 
 TEST_F(ManyInputs, AreAllCheckedBeforeASave) {
+  read_all();
   std::fstream(tiles / "0") << 7;
   EXPECT_THAT([&] { one.checker.check_files(Check::kFull); }, refuses("tiles/0 has changed"));
 }
 
 TEST_F(ManyInputs, MayBeReplacedOnceTheyAreRead) {
+  read_all(16384);
   for (const std::size_t tile : {std::size_t{0}, kFiles - 1}) {
     fs::remove(tiles / std::to_string(tile));
     std::ofstream(tiles / std::to_string(tile)) << "new";
@@ -371,7 +472,21 @@ TEST_F(ManyInputs, MayBeReplacedOnceTheyAreRead) {
   EXPECT_NO_THROW(one.checker.check_files(Check::kFull));
 }
 
+TEST_F(ManyInputs, HideNoEditBehindARemoval) {
+  read_all(16384);
+  std::fstream(tiles / "0") << 7;
+  fs::remove(tiles / "0");
+  EXPECT_THAT([&] { one.checker.check_files(Check::kFull); }, refuses("tiles/0 has changed"));
+}
+
+TEST_F(ManyInputs, AreInDoubtIfTheyGoBeyondTheLimitAndThenAway) {
+  read_all();
+  fs::remove(tiles / "0");
+  EXPECT_THROW(one.checker.check_files(Check::kFull), InDoubt);
+}
+
 TEST_F(ManyInputs, DisplaceNoInputThatWasNamed) {
+  read_all();
   std::fstream(terrain) << "T";
   fs::remove(terrain);
   EXPECT_THAT([&] { one.checker.check_files(Check::kQuick); }, refuses("terrain has changed"));

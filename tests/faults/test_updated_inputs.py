@@ -3,7 +3,6 @@
 import os
 import shutil
 import subprocess
-import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -115,33 +114,45 @@ def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model, command):
     model.expect_refusal("rain")
 
 
+# The agent hears nothing of the outsider.
+UNDONE_EDIT = """
+_file = os.open("rain", os.O_RDONLY)
+_stream, _cells = libc.fopen(b"rain", b"r"), np.memmap("rain", mode="r")
+_outsider = ctypes.CDLL("libc.so.6").open(b"rain", os.O_WRONLY)
+_log = open(f"log{{job.rank}}", "a")
+def rate():
+    is_edited = step.number == 5 and job.rank == 0
+    if is_edited:
+        os.pwrite(_outsider, b"2", 0)
+    found = int({})
+    if is_edited:
+        os.pwrite(_outsider, b"1", 0)
+    print(found, file=_log, flush=True)
+    return found
+"""
+
+
 @pytest.mark.parametrize(
     "read",
     [
         "os.pread(_file, 1, 0)",
-        "os.read(_file, 1)",
-        "np.fromfile('rain', np.uint8, 1)[0] - 48",
-        "libc.fread(_byte, 1, 1, _stream) * int(_byte.value)",
-        pytest.param(
-            "_cells[0] - 48", marks=pytest.mark.xfail(reason="edit-that-is-undone-goes-unseen")
-        ),
+        "os.read(_file, 1) * (os.lseek(_file, 0, 0) + 1)",
+        "libc.fseek(_stream, 1 << 20, 0) + libc.fseek(_stream, 0, 0) + libc.fgetc(_stream) - 48",
+        "_cells[0] - 48",
     ],
-    ids=["pread", "read", "opening", "fread", "mapping"],
+    ids=["pread", "read", "fgetc", "mapping"],
 )
-def test_an_edit_that_is_undone_at_once_is_noticed(model, read):
+def test_an_edit_that_is_undone_at_once_costs_only_time(model, read):
+    """It comes again in the next run, which reads a copy."""
     model.write("rain", "1" * LARGE)
-    body = f"""
-        _file = os.open("rain", os.O_RDONLY)
-        _stream, _byte = libc.fopen(b"rain", b"r"), ctypes.create_string_buffer(2)
-        _cells = np.memmap("rain", mode="r")
-        _outsider = os.open(f"/proc/self/fd/{{_file}}", os.O_WRONLY)  # the agent does not hear it
-        def rate():
-            if step.number != 5 or job.rank != 0:
-                return 1
-            os.pwrite(_outsider, b"2", 0)
-            return int({read}) * os.pwrite(_outsider, b"1", 0)
-    """
-    model.start(STREAMS + textwrap.dedent(body), "rain")
+    model.start(STREAMS + UNDONE_EDIT.format(read), "rain")
+    model.expect_first_version()
+    assert (model.folder / "log0").read_text() == "1\n" * EPOCHS
+
+
+def test_an_edit_during_an_opening_is_refused(model):
+    model.write("rain", "1" * LARGE)
+    model.start(STREAMS + UNDONE_EDIT.format("np.fromfile('rain', np.uint8, 1)[0] - 48"), "rain")
     model.finish()
     model.expect_refusal("rain")
 

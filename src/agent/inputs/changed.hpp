@@ -14,4 +14,9 @@ struct Changed : UsageError {
   bool is_between_hosts;  // so neither file need have been edited
 };
 
+// Its bytes are as they were, but a worker may have read others.
+struct InDoubt : Changed {
+  using Changed::Changed;
+};
+
 }  // namespace polder::inputs

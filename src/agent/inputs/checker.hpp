@@ -11,6 +11,7 @@
 #include "agent/inputs/code/processes.hpp"
 #include "agent/inputs/files/edit_watch.hpp"
 #include "agent/inputs/files/held_files.hpp"
+#include "agent/inputs/files/private_copies.hpp"
 #include "os/ipc/input_listener.hpp"
 
 namespace polder::inputs {
@@ -28,7 +29,8 @@ struct Answer {
 // All calls block. They throw UsageError if the job would mix two versions of a file.
 class Checker {
  public:
-  Checker(const std::vector<std::string>& program, Contents& contents);
+  Checker(const std::vector<std::string>& program, Contents& contents,
+          const std::filesystem::path& machines_folder = {});
 
   // What is noted from now on replaces the versions of earlier runs. 0 for none.
   void accept(std::uint64_t code_in_run, std::uint64_t data_in_run) {
@@ -45,7 +47,7 @@ class Checker {
   }
   Answer answer(const Question& question);
   void learn(const Ledger& news);
-  void check_files(Check check);
+  void check_files(Check check);  // may also throw InDoubt
   void check_arguments() { arguments_.judge(ledger_); }
 
   // Whether those two have anything to do before a line is printed.
@@ -57,6 +59,7 @@ class Checker {
   const Names& names() const { return names_; }
   bool is_written(const std::string& name) const;
   bool is_own_doing(const Changed& change);  // then the file counts as written from now on
+  void note_doubt(const InDoubt& doubt);     // before the job goes back for it
   const Ledger& ledger() const { return ledger_; }
 
   // What has come up on this machine since the last call.
@@ -91,7 +94,9 @@ class Checker {
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
-  Answer read_on(std::uint64_t inode);
+  Answer read_held(const std::string& name, const std::string& file, std::uint64_t digest);
+  std::string input_of(const std::string& file) const;
+  void judge(const std::string& name, HeldFiles::Finding finding) const;
   Answer read_entry(const std::string& name);
   Answer write(const std::string& name);
   Answer add_to_folder(const std::string& name);
@@ -160,6 +165,8 @@ class Checker {
   std::map<std::string, Survey> surveys_;  // that are under way
   std::size_t noted_versions_ = 0;
   HeldFiles held_;
+  std::set<std::string> read_directly_;  // of those
+  PrivateCopies copies_;
   mutable EditWatch mapped_;
   std::map<std::string, std::string> updated_;  // names, by real path
   std::map<pid_t, std::string> updated_copies_;

@@ -124,6 +124,7 @@ Answer Checker::update(const std::string& name, const Question& question) {
     note_file(name, Kind::kData, !is_surely_input);
   }
   updated_[real_path_of(name)] = name;
+  read_directly_.insert(name);
   if (!is_surely_input && (question.request.flags & O_CREAT) != 0) note_flag(kCreationOf + name);
 
   if (const Record* record = find(name);

@@ -148,7 +148,7 @@ bool Gate::is_lasting(Input& from_workers) const {
 void Gate::audit() {
   ++audits_asked_;
   bool is_for_a_save = false;
-  Check depth = Check::kQuick;
+  Check depth = Check::kForALine;
   for (Held& held : held_) {
     if (!held.is_lasting || held.audit > 0) continue;
     held.audit = audits_asked_;

@@ -95,7 +95,8 @@ class Server {
   std::set<std::uint64_t> fetching_;
   std::optional<Chain> saved_;  // until the next change
   std::set<std::vector<Digest>> restored_;
-  Duration standstill_{};  // of the publisher
+  Duration standstill_{};                         // of the publisher
+  std::optional<std::string> reason_to_go_back_;  // once the store has heard of it
   bool has_failed_ = false;
   std::atomic<bool> has_records_ = false;
   std::atomic<bool> has_files_to_check_ = false;

@@ -49,4 +49,8 @@ std::optional<FileStamp> fresh_stamp_of(const std::filesystem::path& path) {
   return file ? stamp_of(file) : cached;
 }
 
+std::optional<FileStamp> fresh_stamp_of(const Descriptor& file) {
+  return examine(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC);
+}
+
 }  // namespace polder

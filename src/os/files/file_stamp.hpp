@@ -46,7 +46,8 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 std::optional<FileStamp> stamp_of(const Descriptor& file);
 std::optional<FileStamp> stamp_of_link(
     const std::filesystem::path& path);  // or of what else is there
-// NFS answers those from a cache, for up to a minute. This one opens a file, which asks anew.
+// NFS answers those from a cache, for up to a minute. These ask anew.
 std::optional<FileStamp> fresh_stamp_of(const std::filesystem::path& path);
+std::optional<FileStamp> fresh_stamp_of(const Descriptor& file);
 
 }  // namespace polder

@@ -20,7 +20,6 @@
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
-#include "os/preload/checked_reads.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/hidden_books.hpp"
 #include "os/preload/next.hpp"
@@ -157,7 +156,6 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     note_opening(descriptor, flags);
     order_writes(descriptor, flags);
     note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
-    check_reads(descriptor, before != 0 && file.path() == path);
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
       polder::write_notice::tell_of_open_file(descriptor);

@@ -148,6 +148,7 @@ TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); }, refuses("has not read yet"));
   std::fstream(terrain).seekp(kTooLargeToRead - 1).put('\0');
+  EXPECT_THROW(one.ask(Act::kReadParts, terrain, {{2, 20}}), InDoubt);
   one.ask(Act::kReadParts, terrain, {{2, 20}});
 }
 
@@ -174,7 +175,7 @@ TEST_F(InputChecker, ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp) {
   other.ask(Act::kReadParts, terrain, {{1, 10}});
   EXPECT_LT(::read(reads.get(), &event, sizeof event), 0);
   fs::last_write_time(terrain, fs::file_time_type::clock::now());
-  other.ask(Act::kReadParts, terrain, {{2, 20}});
+  EXPECT_THROW(other.ask(Act::kReadParts, terrain, {{2, 20}}), InDoubt);
   EXPECT_GT(::read(reads.get(), &event, sizeof event), 0);
 }
 
@@ -235,6 +236,7 @@ TEST_F(InputChecker, GoesByTheContentOfAFileInPartsThatIsCheapToRead) {
   one.ask(Act::kDeclareInParts, terrain);
   const auto before = fs::last_write_time(terrain);
   fs::last_write_time(terrain, before + std::chrono::seconds(1));
+  EXPECT_THROW(one.ask(Act::kReadParts, terrain, {{1, 10}}), InDoubt);
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   std::fstream(terrain) << "T";
   fs::last_write_time(terrain, before);
@@ -373,12 +375,32 @@ TEST_F(InputChecker, ServesAPrivateCopyOnceAnInputWasInDoubt) {
   Machine next{.folder = folder};
   one.tell(next);
   const std::string copy = next.ask(Act::kOpen, tile).other_path;
-  if (const fs::space_info disk = fs::space(folder); disk.available < disk.capacity / 9)
-    GTEST_SKIP();
   std::fstream(tile) << "T";
   EXPECT_TRUE(read_file(copy).starts_with("terrain"));
   std::fstream(tile) << "t";
   EXPECT_NO_THROW(next.checker.check_files(Check::kFull));
+}
+
+TEST_F(InputChecker, TakesNoPartThatMayBeOfAnUndoneEdit) {
+  const fs::path store = folder / "store";
+  fs::create_directory(store);
+  fs::rename(std::exchange(terrain, store / "0"), store / "0");
+  for (const fs::path& input : {terrain, store}) {
+    let_rest(terrain);
+    Machine first;
+    first.ask(Act::kDeclareInParts, input);
+    first.ask(Act::kOpen, terrain);
+    std::fstream(terrain) << "T";
+    std::fstream(terrain) << "t";
+    EXPECT_THROW(first.ask(Act::kReadParts, input, {{1, 11}}), InDoubt);
+    first.checker.note_doubt(InDoubt(terrain, ""));
+    Machine next{.folder = folder};
+    first.tell(next);
+    next.ask(Act::kDeclareInParts, input);
+    EXPECT_TRUE(read_file(next.ask(Act::kOpen, terrain).other_path).starts_with("terrain"));
+    std::fstream(terrain) << "t";
+    EXPECT_NO_THROW(next.ask(Act::kReadParts, input, {{1, 10}}));
+  }
 }
 
 // The oracle knows what each act does to the bytes that a reader of the open file gets.

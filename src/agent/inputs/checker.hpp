@@ -94,9 +94,6 @@ class Checker {
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
-  Answer read_held(const std::string& name, const std::string& file, std::uint64_t digest);
-  std::string input_of(const std::string& file) const;
-  void judge(const std::string& name, HeldFiles::Finding finding) const;
   Answer read_entry(const std::string& name);
   Answer write(const std::string& name);
   Answer add_to_folder(const std::string& name);
@@ -110,9 +107,17 @@ class Checker {
   void forget_versions(const std::string& name);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
-  void check_by_name();
   bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
+
+  // In checker_of_edits.cpp.
+  std::string input_of(const std::string& file) const;
+  bool was_in_doubt(const std::string& file) const;
+  Answer read_held(const std::string& name, const std::string& file, std::uint64_t digest);
+  Answer read_in_parts(const std::string& input, const std::string& file);
+  void check_stamps_of_parts(const std::string& input);
+  void judge(const std::string& name, HeldFiles::Finding finding) const;
+  void check_by_name();
 
   // In checker_of_code.cpp.
   void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
@@ -165,7 +170,8 @@ class Checker {
   std::map<std::string, Survey> surveys_;  // that are under way
   std::size_t noted_versions_ = 0;
   HeldFiles held_;
-  std::set<std::string> read_directly_;  // of those
+  std::set<std::string> read_directly_;               // of those
+  std::map<std::string, FileStamp> stamps_of_parts_;  // of their files, when they were opened
   PrivateCopies copies_;
   mutable EditWatch mapped_;
   std::map<std::string, std::string> updated_;  // names, by real path

@@ -68,6 +68,7 @@ class Server {
   void show_what_needs_checks();
   void doubt(std::function<void()> then);
   void doubt(const Changed& change, std::function<void()> if_written);
+  void doubt(const InDoubt& change, std::function<void()> if_written);
   void ask_about_doubts();
   void settle();
   void sync_log();

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <tuple>
 #include <utility>
 
 #include "model/bytes.hpp"
@@ -13,6 +14,17 @@ namespace {
 constexpr int kMostReads = 3;  // of a file that changes meanwhile
 
 }  // namespace
+
+// `cp -p` puts the time of modification back, so a new time of change needs another explanation.
+bool may_have_been_written(const std::filesystem::path& name, const FileStamp& then,
+                           const FileStamp& now) {
+  const auto facts = [](const FileStamp& of) {
+    return std::tie(of.mode, of.owner, of.group, of.links);
+  };
+  return now.modified != then.modified ||
+         (now.changed != then.changed && facts(now) == facts(then) &&
+          stamp_of(name).value_or(FileStamp()).is_same_file_here(then));
+}
 
 std::int64_t now_ns() { return nanoseconds_of(FileTime::clock::now()); }
 

@@ -13,6 +13,9 @@ inline std::int64_t nanoseconds_of(FileTime time) { return time.time_since_epoch
 inline bool is_as_stamped(const std::optional<FileStamp>& now, const FileStamp& then) {
   return now && now->is_untouched_since(then);
 }
+// Of one file, which had that name at first.
+bool may_have_been_written(const std::filesystem::path& name, const FileStamp& then,
+                           const FileStamp& now);
 std::int64_t now_ns();
 
 std::uint64_t digest_of_text(std::string_view text);

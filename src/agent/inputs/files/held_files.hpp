@@ -50,7 +50,6 @@ class HeldFiles {
     bool hides_stores = false;  // through a mapping, which then leave no stamp
 
     std::optional<FileStamp> look(Check check) const;
-    bool may_have_been_written(const FileStamp& now) const;
   };
   using Files = std::map<std::pair<std::string, std::uint64_t>, File>;  // by name and inode
 

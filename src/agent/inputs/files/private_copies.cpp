@@ -16,19 +16,25 @@ PrivateCopies::~PrivateCopies() {
   if (!digests_.empty()) remove_all(folder_, left);
 }
 
+// Saves need the disk more.
+bool PrivateCopies::has_room_for(std::uint64_t bytes) const {
+  constexpr std::uint64_t kLeftBytes = std::uint64_t{1} << 30;
+  std::error_code error;
+  return space(folder_.parent_path(), error).available > 4 * bytes + copied_bytes_ + kLeftBytes &&
+         !error;
+}
+
 std::optional<std::string> PrivateCopies::path_for(const std::string& file, std::uint64_t digest) {
   const fs::path copy = folder_ / fmt::format("{:016x}", digest);
   if (digests_.contains(digest)) return copy;
-  if (folder_.empty()) return std::nullopt;
   std::error_code error;
+  const std::uint64_t size = fs::file_size(file, error);
+  if (error || !has_room_for(size)) return std::nullopt;
   if (digests_.empty()) remove_all(folder_, error);  // what a crash has left
   if (create_directory(folder_, error)) permissions(folder_, fs::perms::owner_all, error);
-  // Saves need the disk more, so copies leave most of it.
-  const fs::space_info disk = space(folder_, error);
-  const std::uint64_t size = fs::file_size(file, error);
-  if (disk.available > 4 * size + disk.capacity / 10 && copy_file(file, copy, error) &&
-      read_digest(copy, 0, size + 1) == digest) {
+  if (copy_file(file, copy, error) && read_digest(copy, 0, size + 1) == digest) {
     digests_.insert(digest);
+    copied_bytes_ += size;
     return copy;
   }
   remove(copy, error);

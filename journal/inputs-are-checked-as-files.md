@@ -1,5 +1,7 @@
 # Inputs are checked as files, whoever reads them
 
+[Foreign changes](foreign-changes.md) has since lifted the bound of 512 descriptors.
+
 ## The problem
 
 0.3.0 guarded a large input by watching its readers, and an argument's presence by counting how often a program asked. Seven entries

@@ -92,13 +92,13 @@ MAPPED = "import numpy\nbig = numpy.memmap('big', mode='r')\nrate = lambda: int(
 
 
 @pytest.mark.parametrize("body", [HELD_OPEN, MAPPED], ids=["held open", "mapped"])
-@pytest.mark.parametrize("stored", ["1", "2"])
+@pytest.mark.parametrize("stored", ["", "1", "2"])
 def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
     model.write("big", "1" * LARGE)
     model.start(body, "big")
     with (model.folder / "big").rename(model.folder / "moved big").open("r+") as file:
         file.write(stored)
-    model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
+    expect_no_mixed_result(model) if stored else model.expect_first_version()
 
 
 def test_a_moved_input_may_be_deleted_while_it_is_read_again(model):
@@ -121,7 +121,7 @@ for number in os.listdir('/proc/self/fd'):
 
 @pytest.mark.parametrize(
     "body, stored",
-    [(MAPPED, "1"), (MAPPED, "2"), (ONLY_MAPPED, "2")],
+    [(MAPPED, ""), (MAPPED, "2"), (ONLY_MAPPED, "2")],
     ids=["same", "edited", "edited and only mapped"],
 )
 def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored):
@@ -130,7 +130,7 @@ def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored
     with (model.folder / "big").open("r+") as file:
         (model.folder / "big").unlink()
         file.write(stored)
-    model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
+    expect_no_mixed_result(model) if stored else model.expect_first_version()
 
 
 @pytest.mark.parametrize("stored", [b"1", b"2"])

@@ -145,7 +145,7 @@ def rate():
 def test_an_edit_that_is_undone_at_once_costs_only_time(model, read):
     """It comes again in the next run, which reads a copy."""
     model.write("rain", "1" * LARGE)
-    model.start(STREAMS + UNDONE_EDIT.format(read), "rain")
+    model.start(STREAMS + UNDONE_EDIT.format(read), "rain", options="--save-every job=4")
     model.expect_first_version()
     assert (model.folder / "log0").read_text() == "1\n" * EPOCHS
 

@@ -23,6 +23,7 @@ class OwnFiles {
 
   // What the worker does. The first returns whether another has added to the file meanwhile.
   bool note_change(const std::string& name, Kind kind, const std::string& renamed_with);
+  void note_append_by_seek(const std::string& name);
   void note_left(const std::string& name, std::optional<std::uint64_t> size);  // and closed
   // Empty if there is nothing to hold.
   Chain save(const std::set<std::string>& held, const std::set<std::string>& databases);
@@ -32,7 +33,7 @@ class OwnFiles {
   void visit(const std::string& name, Use use);
   void visit_files_in(const std::string& folder);
 
-  bool lists(const std::string& name) const { return pending_.contains(name); }
+  bool had(const std::string& name) const;  // at the save, and the replay has not come to it yet
 
   // On the way back: whether a change to this file or folder must go to a shadow. That gets
   // the saved version of such a file, and the second call returns whether that is all of it.
@@ -82,7 +83,7 @@ class OwnFiles {
   std::set<std::string> rotated_with(const std::string& name) const;
   bool is_log(const std::string& name) const;
   bool is_written_in_place(const std::string& name) const;
-  Fate fate_of(const std::string& name, const SavedFile& saved) const;
+  Fate fate_of(const std::string& name, const SavedFile& saved, Use use) const;
 
   void visit_on_way_back(const std::string& name, Use use);
   void take_over(const std::string& name, Use use);

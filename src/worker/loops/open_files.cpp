@@ -61,11 +61,21 @@ std::set<int> flush_c_streams(const std::set<int>& files, std::set<int>& writers
   }
 }
 
+// A unit is found by the file that it was opened on.
+std::map<int, Descriptor>& first_shadows() {
+  static auto& shadows = *new std::map<int, Descriptor>;  // a job may finish during exit
+  return shadows;
+}
+
 std::optional<Unit> unit_of(int descriptor) {
-  const std::optional<Unit> unit = idle_unit_of(descriptor, path_of(descriptor));
+  std::optional<Unit> unit = idle_unit_of(descriptor, path_of(descriptor));
   // A shadow has taken on its file's identity.
   const std::optional<std::string> name = file_of_shadow(file_of(descriptor));
-  return !unit && name ? idle_unit_of(descriptor, *name) : unit;
+  if (!unit && name) unit = idle_unit_of(descriptor, *name);
+  const auto first = first_shadows().find(descriptor);
+  return !unit && first != first_shadows().end()
+             ? idle_unit_of(descriptor, path_of(first->second.get()))
+             : unit;
 }
 
 // Opening the file anew to read its head would end the program's locks on it. zlib writes only
@@ -129,6 +139,13 @@ void replace(int descriptor, const Descriptor& other) {
   ::lseek(other.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
   const int flags = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
   checked(::dup3(other.get(), descriptor, flags), "dup3");
+}
+
+void leave_shadow(int descriptor, const Descriptor& file) {
+  if (idle_unit_of(descriptor, path_of(descriptor)))
+    first_shadows()[descriptor] =
+        Descriptor(::open(path_of(descriptor).c_str(), O_PATH | O_CLOEXEC));
+  replace(descriptor, file);
 }
 
 bool Stream::writes_in_sequence() const {

@@ -21,6 +21,7 @@ std::optional<std::string> file_of_shadow(const std::string& path);
 
 Descriptor open_like(int descriptor, const std::filesystem::path& path, int more_flags = 0);
 void replace(int descriptor, const Descriptor& other);
+void leave_shadow(int descriptor, const Descriptor& file);  // the same
 
 // A stream may be in use for as long as the job runs.
 inline constexpr std::chrono::seconds kLongestWaitForStream{1};

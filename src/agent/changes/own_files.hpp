@@ -34,6 +34,7 @@ class OwnFiles {
   void visit_files_in(const std::string& folder);
 
   bool had(const std::string& name) const;  // at the save, and the replay has not come to it yet
+  bool has_removed(const std::string& name) const;  // before the save
 
   // On the way back: whether a change to this file or folder must go to a shadow. That gets
   // the saved version of such a file, and the second call returns whether that is all of it.
@@ -44,6 +45,9 @@ class OwnFiles {
   // The file is as a first run would have it, so no change is to be left out.
   bool is_taken_over(const std::string& name) const;
   bool has_draft(const std::string& name) const { return drafts_.contains(name); }
+  bool has_edits_in_draft(const std::string& name) const {
+    return has_draft(name) && drafts_.at(name).edits;
+  }
   bool has_drafts() const { return !drafts_.empty(); }
   bool needs_boundary() const { return !drafts_.empty() || !awaited_.empty(); }
 
@@ -61,7 +65,8 @@ class OwnFiles {
   enum class Fate : std::uint8_t {
     kLeft,     // to the Judge
     kAsSaved,  // and goes on from there
-    kAhead,
+    kAhead,    // it has only grown
+    kEdited,   // in place, and closed each time
     kPutBack,
     kLost,
   };
@@ -71,6 +76,7 @@ class OwnFiles {
     std::uint64_t end = 0;    // of the file, as it was found
     Stretch last = 0;         // in which an earlier execution has opened it
     bool appends = false;
+    bool edits = false;
   };
 
   const Notes& notes_on(const std::string& name) const;
@@ -82,6 +88,8 @@ class OwnFiles {
   std::optional<std::string> find_bytes(const std::string& name, const SavedFile& saved) const;
   std::set<std::string> rotated_with(const std::string& name) const;
   bool is_log(const std::string& name) const;
+  bool can_others_be_ahead() const;
+  std::optional<Stretch> last_change_of(const std::string& name) const;
   bool is_written_in_place(const std::string& name) const;
   Fate fate_of(const std::string& name, const SavedFile& saved, Use use) const;
 

@@ -23,6 +23,7 @@ struct SavedFile {
   bool is_altered = false;  // and was not only opened so that it could be
   bool is_shared = false;
   bool is_database = false;
+  bool was_removed = false;
   std::string renamed_to;
 
   std::uint64_t size() const { return stamp ? stamp->size : 0; }
@@ -35,7 +36,7 @@ struct SavedFile {
   void write_to(const std::string& path) const;  // in place. It must be whole
 
   POLDER_FIELDS(stamp, last_block, changed, goes_on, appends, is_edited, is_altered, is_shared,
-                is_database, renamed_to)
+                is_database, was_removed, renamed_to)
 };
 
 using SavedFiles = std::map<std::string, SavedFile>;  // by their absolute names

@@ -16,6 +16,7 @@
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/files/listings.hpp"
+#include "agent/inputs/ledger/ledger_log.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -446,6 +447,13 @@ TEST_F(InputChecker, DoubtsAnInputWhoseTimeWasPutBack) {
   one.ask(Act::kDeclare, terrain);
   fs::last_write_time(terrain, fs::last_write_time(terrain));
   EXPECT_THROW(one.checker.check_files(Check::kQuick), InDoubt);
+}
+
+TEST_F(InputChecker, PassesOverALogThatWasNeverBegun) {
+  LedgerLog(folder, {}).sync(JobId{1}, 2);
+  const fs::path log = list_directory(folder / "ledgers").at(0);
+  fs::rename(log, log.string().append(kTemporarySuffix));
+  EXPECT_EQ(read_ledger_logs(folder, JobId{1}, [](std::uint64_t) { return true; }).damage, "");
 }
 
 class ManyInputs : public InputChecker {

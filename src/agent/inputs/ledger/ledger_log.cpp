@@ -148,7 +148,7 @@ LedgerLogs read_ledger_logs(const fs::path& directory, JobId job,
   noting_errors([&] {
     for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
       const std::optional<std::uint64_t> run = run_of(file, job);
-      if (!run || !is_wanted(*run)) continue;
+      if (!run || !is_wanted(*run) || file.extension() == kTemporarySuffix) continue;
       noting_errors([&] {
         Ledger ledger;
         if (!read_log(file, ledger)) logs.damage = file.string() + " is damaged";

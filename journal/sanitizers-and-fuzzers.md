@@ -102,6 +102,4 @@ changed files, saw 482,000 inputs, `fuzz_codec` 997,000, `fuzz_record` 77,000, `
 
 All 20 ran at once on 20 cores, from the seeds in `tests/fuzz`. Nineteen ran their ten minutes and found nothing, in 10,718 to 9.2 million inputs each.
 
-`fuzz_flood_text` stopped after two minutes, and that is open, with no test. For a time such as `98:00:GMT`, which has no digits for its seconds, a NaN is cast to an integer in `<chrono>`, probably by the date library's parser. This gives its input:
-
-    echo I/8BAAAAAAAAL3MKZGFhbHVlCjMxLjEyLjIwMjM7OTg6MDA6R01UOzEsNQowMi4wLTEuMjAyNDsxODowMDtHTVQ7Mgo= | base64 -d
+`fuzz_flood_text` stopped after two minutes, at [a time with no digits for its seconds](bugs/time-without-seconds-reads-an-unset-variable.md). That is mended.

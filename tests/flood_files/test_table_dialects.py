@@ -124,6 +124,16 @@ def test_a_rating_may_say_whose_gallons_it_has(folder):
     assert outflow("0.0526168 m3/s", 100) == pytest.approx(outflow("m3/s", 5.26168), rel=1e-4)
 
 
+@pytest.mark.parametrize(
+    "clock, form",
+    [("98:00:", ""), ("18:00:x", ""), ("18", "%T"), ("x", "%r"), ("9" * 30, "%0S"), ("1:", "%X")],
+)
+def test_a_time_that_lacks_its_seconds_is_refused(folder, clock, form):
+    (folder.path / "t.csv").write_text(f"time,level\n2024-07-01 {clock},1\n2024-07-02 {clock},1")
+    sections = LEVEL.replace(" }", f', date_format = "%F {form}" }}' if form else " }")
+    assert "date_format" in folder.refusal(sections, **SETTINGS)
+
+
 def test_a_field_of_a_date_format_is_no_wider_than_an_int(folder):
     (folder.path / "t.csv").write_text("time,level\n2024-07-01,1\n2024-07-02,1")
     sections = LEVEL.replace(" }", f', date_format = "%{2**32 + 4}Y-%m-%d" }}')

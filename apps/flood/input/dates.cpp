@@ -11,6 +11,7 @@
 #pragma GCC diagnostic pop
 
 #include <cmath>
+#include <map>
 #include <regex>
 #include <sstream>
 #include <utility>
@@ -73,6 +74,26 @@ struct Parsed {
   std::string zone;    // if the format has a place for one before its end
 };
 
+// The library computes with an unset variable where it finds no seconds, and overflows on very
+// many.
+bool has_seconds(const std::string& text, const std::string& format) {
+  static const std::regex field(R"(%\d*[EO]?(.))");
+  static const std::regex seconds(R"(\d{1,9}(\D.*)?)");
+  static const std::map<std::string, std::string> leads{
+      {"S", ""}, {"T", "%H:%M:"}, {"X", "%H:%M:"}, {"r", "%I:%M:"}, {"c", "%a %b %e %H:%M:"}};
+  for (std::sregex_iterator at(format.begin(), format.end(), field), end; at != end; ++at) {
+    const auto lead = leads.find(at->str(1));
+    if (lead == leads.end()) continue;
+    std::istringstream stream(text);
+    date::fields<milliseconds> unused;
+    const std::string before = format.substr(0, at->position()) + lead->second;
+    date::from_stream(stream, before.c_str(), unused);
+    stream.clear();
+    if (!matches(text.substr(stream.tellg()), seconds)) return false;
+  }
+  return true;
+}
+
 std::optional<Parsed> parse(const std::string& text, const std::string& format) {
   static const std::regex wide_field(
       R"(%0{0,9}([1-9]\d|0{9}))");  // which overflows the library's int
@@ -85,12 +106,14 @@ std::optional<Parsed> parse(const std::string& text, const std::string& format) 
       text.find('.') == std::string::npos ? text : std::regex_replace(text, decimals, "$1");
   const bool ends_day = plain.ends_with("00") && std::regex_search(plain, day_end);
   if (ends_day) plain = std::regex_replace(plain, day_end, "$0100$2");
+  const std::string fields = std::regex_replace(format, extras, "");
+  if (!has_seconds(plain, fields)) return std::nullopt;
   std::istringstream stream(plain);
   date::local_time<milliseconds> local;
   std::string zone;
   constexpr auto kNoOffset = std::chrono::minutes::min();
   auto offset = kNoOffset;
-  date::from_stream(stream, std::regex_replace(format, extras, "").c_str(), local, &zone, &offset);
+  date::from_stream(stream, fields.c_str(), local, &zone, &offset);
   if (stream.fail() || stream.peek() != EOF) return std::nullopt;
   if (offset != kNoOffset) zone = offset_text(offset);
   return Parsed{local.time_since_epoch() + date::days(ends_day ? 1 : 0), zone};

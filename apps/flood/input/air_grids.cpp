@@ -57,7 +57,7 @@ std::string other_height(const AirFile& file, const LabelledArray& cube) {
     const auto level = cube.variable(std::string(name));
     if (!level || level->GetTotalElementsCount() != 1) continue;
     const std::string standard = attribute(*level, "standard_name");
-    if (!level->GetAttribute("positive") && attribute(*level, "axis") != "Z" &&
+    if (attribute(*level, "positive").empty() && attribute(*level, "axis") != "Z" &&
         !std::regex_match((standard.empty() ? level->GetName() : standard).substr(0, 60), vertical))
       continue;
     for (const double value : numbers_of(*level)) {

@@ -1,7 +1,10 @@
 #include "input/labelled_array.hpp"
 
+#include <cpl_json.h>
+
 #include <cmath>
 #include <filesystem>
+#include <functional>
 #include <regex>
 
 #include "input/array_crs.hpp"
@@ -44,17 +47,31 @@ Array choose_array(const GDALGroup& group, const RasterFile& file, const std::st
   return group.OpenMDArray(grids[0]);
 }
 
-std::optional<std::size_t> find_axis(const GDALMDArray& array, const char* type,
+// "X" or "Y" if a variable says so, by the CF conventions. GDAL's word differs between the formats.
+std::string axis_said_by(const Array& variable) {
+  static const std::regex east("projection_x_coordinate|(grid_)?longitude|degrees?_?e(ast)?|lon|x",
+                               std::regex::icase);
+  static const std::regex north("projection_y_coordinate|(grid_)?latitude|degrees?_?n(orth)?|lat|y",
+                                std::regex::icase);
+  if (!variable) return "";
+  for (const std::string& text :
+       {attribute(*variable, "standard_name"), attribute(*variable, "axis"), variable->GetUnit(),
+        attribute(*variable, "long_name"), variable->GetName()}) {
+    if (std::regex_match(text.substr(0, 60), east)) return "X";
+    if (std::regex_match(text.substr(0, 60), north)) return "Y";
+  }
+  return "";
+}
+
+std::optional<std::size_t> find_axis(const LabelledArray& cube, const char* axis,
                                      const char* names) {
   const std::regex pattern(names, std::regex::icase);
-  const auto& dimensions = array.GetDimensions();
-  const auto found = std::ranges::find_if(dimensions, [&](const auto& dimension) {
-    const bool horizontal = dimension->GetType().starts_with("HORIZONTAL");
-    return horizontal ? dimension->GetType() == type
-                      : std::regex_match(dimension->GetName(), pattern);
-  });
-  if (found == dimensions.end()) return std::nullopt;
-  return found - dimensions.begin();
+  for (std::size_t number = 0; number < cube.array().GetDimensionCount(); ++number) {
+    const std::string said = axis_said_by(cube.coordinate(number));
+    if (said.empty() ? std::regex_match(cube.dimension(number).GetName(), pattern) : said == axis)
+      return number;
+  }
+  return std::nullopt;
 }
 
 struct Axis {
@@ -63,8 +80,7 @@ struct Axis {
   std::string unit;
 };
 
-Axis read_axis(const GDALDimension& dimension, const std::string& path) {
-  const Array variable = coordinate_of(dimension);
+Axis read_axis(const GDALDimension& dimension, const Array& variable, const std::string& path) {
   std::vector<double> centres = variable ? numbers_of(*variable) : std::vector<double>();
   const std::size_t count = centres.size();
   if (count < 2 || count != dimension.GetSize()) {
@@ -96,6 +112,15 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         dimension.GetName(), centres[cell]);
   }
   return {centres.front() - step / 2, step, is_longitude ? "degrees_east" : variable->GetUnit()};
+}
+
+// GDAL keeps some attributes of a Zarr store's coordinates to itself.
+std::string hidden_attribute(const GDALMDArray& array, const char* name) {
+  const fs::path file = array.GetFilename();
+  if (array.GetDimensionCount() != 1 || file.filename() != ".zarray") return "";
+  const GdalErrors ignored;
+  CPLJSONDocument all;
+  return all.Load(file.parent_path() / ".zattrs") ? all.GetRoot().GetString(name) : "";
 }
 
 void refuse_zarr_3(const fs::path& store) {
@@ -145,10 +170,8 @@ LabelledArray::LabelledArray(const RasterFile& file, bool is_weather)
            along->GetName(), along->GetSize(), kLongestDimension);
   }
 
-  const auto x =
-      find_axis(*array_, GDAL_DIM_TYPE_HORIZONTAL_X, "x.?|x_.*|r?lon(gitude)?|e(ast(ing)?s?)?");
-  const auto y =
-      find_axis(*array_, GDAL_DIM_TYPE_HORIZONTAL_Y, "y.?|y_.*|r?lat(itude)?|n(orth(ing)?s?)?");
+  const auto x = find_axis(*this, "X", "x.?|x_.*|r?lon(gitude)?|e(ast(ing)?s?)?");
+  const auto y = find_axis(*this, "Y", "y.?|y_.*|r?lat(itude)?|n(orth(ing)?s?)?");
   if (!x || !y) {
     refuse(path_,
            "it does not say which dimensions of \"{}\" run east and north. Name them x and y.",
@@ -177,13 +200,14 @@ void LabelledArray::place(const RasterFile& file, bool is_weather) {
   if (is_weather && file.crs.empty())
     degrees_ = {of_each_pixel("lon(gitude)?", 'e'), of_each_pixel("lat(itude)?", 'n')};
   if (!degrees_[0] || !degrees_[1]) degrees_ = {};
-  if (degrees_[0] && !coordinate_of(dimension(x_))) {
+  has_axes_ = coordinate(x_) != nullptr;
+  if (degrees_[0] && !has_axes_) {
     transform_ = {0, 1, 0, 0, 0, 1};
     unknown_system_ = "only longitudes and latitudes place its pixels";
     return;
   }
-  const Axis east = read_axis(dimension(x_), path_);
-  const Axis north = read_axis(dimension(y_), path_);
+  const Axis east = read_axis(dimension(x_), coordinate(x_), path_);
+  const Axis north = read_axis(dimension(y_), coordinate(y_), path_);
   transform_ = {east.edge, east.step, 0, north.edge, 0, north.step};
   axis_unit_ = east.unit;
   crs_ = file.crs.empty() ? find_crs(*this, file, axis_unit_) : parse_crs(file.crs, path_);
@@ -246,6 +270,24 @@ std::vector<Array> LabelledArray::variables_along(std::size_t number) const {
   return all;
 }
 
+Array LabelledArray::coordinate(std::size_t number) const {
+  const std::string& name = dimension(number).GetName();
+  const auto runs_along = [&](const Array& one) {
+    return one && one->GetDimensionCount() == 1 && one->GetDimensions()[0]->GetName() == name;
+  };
+  if (const Array own = variable(name); runs_along(own)) return own;
+  std::vector<Array> all = variables_along(number);
+  std::erase_if(all, std::not_fn(runs_along));
+  const std::string listed = attribute(*array_, "coordinates");
+  if (all.size() > 1)
+    std::erase_if(all, [&](const Array& one) {
+      return std::ranges::count(split(listed, " "), one->GetName()) == 0;
+    });
+  if (all.size() > 1)
+    std::erase_if(all, [](const Array& one) { return axis_said_by(one).empty(); });
+  return all.size() == 1 ? all[0] : nullptr;
+}
+
 std::vector<std::size_t> LabelledArray::other_dimensions() const {
   std::vector<std::size_t> others;
   for (std::size_t other = 0; other < array_->GetDimensionCount(); ++other) {
@@ -288,6 +330,7 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                   .transposed = x_ < y_,
                   .index = index,
                   .degrees = degrees_,
+                  .has_axes = has_axes_,
                   .unknown_system = unknown_system_,
                   .was_member_misread = was_member_misread_,
                   .turn = turn_};
@@ -309,6 +352,8 @@ Array coordinate_of(const GDALDimension& dimension) {
 
 std::string attribute(const GDALIHasAttribute& owner, const char* name) {
   const auto found = owner.GetAttribute(name);
+  if (const auto* array = dynamic_cast<const GDALMDArray*>(&owner); array != nullptr && !found)
+    return hidden_attribute(*array, name);
   const char* text = found ? found->ReadAsString() : nullptr;
   return text != nullptr ? text : "";
 }

@@ -30,6 +30,8 @@ class LabelledArray {
   Array variable(const std::string& name) const;  // null if there is none
   std::vector<Array> variables() const;
   std::vector<Array> variables_along(std::size_t number) const;  // a value for each of its places
+  // The variable of a dimension's name, or else the only one that can be meant. Null if none is.
+  Array coordinate(std::size_t number) const;
 
   // The dimensions besides those of a grid, and that of a stated member.
   std::vector<std::size_t> other_dimensions() const;
@@ -57,11 +59,12 @@ class LabelledArray {
   std::string axis_unit_;
   OGRSpatialReference crs_;
   std::array<Array, 2> degrees_;
+  bool has_axes_ = true;
   std::string unknown_system_;
   std::shared_ptr<std::mutex> turn_ = std::make_shared<std::mutex>();
 };
 
-// The variable with a value for each of its places, or null.
+// GDAL's guess at a dimension's coordinate, or null. Only for what 0.4.0 made of a file.
 LabelledArray::Array coordinate_of(const GDALDimension& dimension);
 
 // Empty if there is none.

@@ -55,9 +55,8 @@ bool follow_degrees(const Terrain& terrain, const Raster& raster, MapPoints loca
            band.unknown_system, file.stating(R"(crs = "EPSG:CODE")"));
   }
   const OGRSpatialReference globe = on_globe(parse_crs("EPSG:4326", file.path));
-  const bool has_axes = coordinate_of(*band.degrees[0]->GetDimensions()[1]) != nullptr;
   const OGRSpatialReference ours =
-      crs_of(terrain, has_axes ? OGRSpatialReference() : globe, file.path);
+      crs_of(terrain, band.has_axes ? OGRSpatialReference() : globe, file.path);
   if (ours.IsEmpty()) return false;
   if (const auto failure = reproject(located, ours, globe))
     refuse(file.path, "the terrain has no place on the globe: {}", *failure);
@@ -66,7 +65,7 @@ bool follow_degrees(const Terrain& terrain, const Raster& raster, MapPoints loca
       crs_of(raster).IsGeographic()
           ? 1e5
           : unit_size(band.axis_unit, kDistances).value_or(terrain.placement().metres_per_unit);
-  if (has_axes &&
+  if (band.has_axes &&
       std::hypot(located.x[0] - points.x[0], located.y[0] - points.y[0]) * metres < kShiftOfDatum)
     return false;
   points = std::move(located);

@@ -47,6 +47,7 @@ struct StoredBand {
   // Of grids with no `crs`: each pixel's longitude and latitude, and words on a system that is not
   // understood, if the file has them.
   std::array<std::shared_ptr<GDALMDArray>, 2> degrees;
+  bool has_axes = true;  // beside those
   std::string unknown_system;
   bool was_member_misread = false;  // so a job of 0.4.0 has digests of another member's cells
   std::optional<ZarrChunks> chunks;

@@ -87,7 +87,7 @@ class TimeFinder {
   TimeFinder(const LabelledArray& cube, std::size_t dimension, const RasterFile& file)
       : cube_(cube),
         file_(file),
-        own_(coordinate_of(cube.dimension(dimension))),
+        own_(cube.coordinate(dimension)),
         along_(cube.variables_along(dimension)) {}
 
   Times find(bool has_start) const {

@@ -102,6 +102,48 @@ TEST_F(Rasters, AWideMosaicThatIsOpenedInPartsHasTheBitsOfTheWhole) {
   }
 }
 
+TEST_F(Rasters, ACellOfAResampledOneIsTheSameInAnyWindow) {
+  constexpr int kSide = 700;
+  const std::array kernels{"nearest", "bilinear", "cubic", "lanczos", "average", "mode"};
+  std::mt19937_64 draw(1);
+  std::vector<double> values(std::size_t{kSide} * kSide);
+  for (double& value : values) value = static_cast<double>(draw() % 999) / 7;
+  write_tiff("0", GDT_Float64, kSide, values);
+  const auto below = [&](Index end) { return static_cast<Index>(draw() % end); };
+  for (int trial = 0; trial < 36; ++trial) {
+    // Each layer resamples the one before, or lays it out as it is.
+    Index side = kSide;
+    const int layers = 1 + trial % 3;
+    for (int layer = 1; layer <= layers; ++layer) {
+      const Index own =
+          layer == 3 ? side : std::array{side * 3 / 2, side / 2, 300 + below(600)}[below(3)];
+      std::ofstream(folder_ / std::to_string(layer)) << fmt::format(
+          R"(<VRTDataset rasterXSize="{0}" rasterYSize="{0}"><GeoTransform>0,1,0,0,0,-1</GeoTransform>
+             <VRTRasterBand dataType="Float64" band="1"><SimpleSource resampling="{1}">
+             <SourceFilename relativeToVRT="1">{2}</SourceFilename>
+             <SrcRect xOff="0" yOff="0" xSize="{3}" ySize="{3}"/>
+             <DstRect xOff="0" yOff="0" xSize="{0}" ySize="{0}"/>
+             </SimpleSource></VRTRasterBand></VRTDataset>)",
+          own, kernels[trial / 3 % kernels.size()], layer - 1, side);
+      side = own;
+    }
+    const Raster raster({folder_ / std::to_string(layers)}, Raster::Holds::kNumbers);
+    const Window rows = raster.grid().rows_between(20, 90);
+    const std::vector<double> all = raster.read(rows);
+    for (int part = 0; part < 5; ++part) {
+      const Window corner = Window{0, 0, 1 + below(30), 1 + below(300)};
+      const Window window = rows & corner.shifted(20 + below(70), below(side));
+      std::vector<double> expected;
+      for_each_cell(window, [&](Index row, Index column) {
+        expected.push_back(*Plane<const double>{all.data(), rows}.at(row, column));
+      });
+      ASSERT_THAT(Raster(raster.file(), Raster::Holds::kNumbers).read(window),
+                  testing::ElementsAreArray(expected))
+          << trial;
+    }
+  }
+}
+
 TEST_F(Rasters, AMosaicBehindALinkHasTheTilesOfItsOwnFolder) {
   const auto read = [](const RasterFile& file) {
     return Raster(file, Raster::Holds::kNumbers).read({0, 0, 1, 1}).front();

@@ -34,6 +34,10 @@ CheckedBlocks::CheckedBlocks(const std::string& path, std::string_view reading) 
   first_number_ = fingerprint.value();
 }
 
+std::uint64_t CheckedBlocks::first_number(const Window& cells) const {
+  return is_new_ && is_new_(cells) ? ~first_number_ : first_number_;
+}
+
 Index CheckedBlocks::block_rows(const Window& grid) {
   Index rows = kLeastRows;
   while (grid.size() > kMostBlocks * rows * rows * kColumnsPerRow) rows *= 2;
@@ -54,7 +58,7 @@ std::vector<double> CheckedBlocks::sample(const Window& window, const Window& gr
   std::vector<double> values = decode(window);
   Fingerprint number;
   number.add(fmt::format("{} {} {} {}", window.top, window.left, window.bottom, window.right));
-  input_.check({{{first_number_ + number.value(), std::as_bytes(std::span(values))}}});
+  input_.check({{{first_number(window) + number.value(), std::as_bytes(std::span(values))}}});
   return values;
 }
 
@@ -82,8 +86,8 @@ void CheckedBlocks::load(const Window& window, const Window& grid, const Decode&
     for (Index left = blocks.left; left < blocks.right; left += columns) {
       const Window block = blocks & Window{top, left, top + rows, left + columns};
       contents.push_back(cut_out(values_, blocks, block));
-      parts.push_back(
-          {first_number_ + top * grid.columns() + left, std::as_bytes(std::span(contents.back()))});
+      parts.push_back({first_number(block) + top * grid.columns() + left,
+                       std::as_bytes(std::span(contents.back()))});
     }
     input_.check(parts);
   }

@@ -18,6 +18,9 @@ class CheckedBlocks {
   // `reading` tells apart the ways in which one file can be decoded.
   CheckedBlocks(const std::string& path, std::string_view reading);
 
+  // Older saves may hold digests of other values for such cells, which must not count.
+  void number_anew(std::function<bool(const Window&)> is_new) { is_new_ = std::move(is_new); }
+
   static Index block_rows(const Window& grid);
   static Window blocks_over(const Window& window, const Window& grid);
   std::vector<double> read(const Window& window, const Window& grid, const Decode& decode);
@@ -29,7 +32,10 @@ class CheckedBlocks {
  private:
   void load(const Window& window, const Window& grid, const Decode& decode);
 
+  std::uint64_t first_number(const Window& cells) const;
+
   polder::InputInParts input_;
+  std::function<bool(const Window&)> is_new_;
   std::uint64_t first_number_;
   Window held_;  // whole blocks, since the next window often lies in the same ones
   std::vector<double> values_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/parallel.hpp"
 #include "input/refuse.hpp"
 #include "input/vrt_cover.hpp"
 
@@ -11,6 +12,11 @@ namespace {
 
 constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
 constexpr std::size_t kMostOpenTiles = 10;
+
+// Job saves hold digests of what such windows give, so these numbers are part of their format.
+constexpr Index kFixedRows = 16;
+constexpr Index kFixedColumns = 256;
+constexpr Index kFixedMargin = 2;  // GDAL's kernels are least sure at a window's border
 
 template <class T>
 std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
@@ -77,6 +83,7 @@ Decoder::Decoder(const RasterFile& file, const StoredBand& band, const Mosaic& m
       mosaic_(mosaic),
       blocks_(std::move(blocks)),
       values_(*band.dataset->GetRasterBand(1)) {
+  blocks_.number_anew(std::bind_front(&Mosaic::resamples, &mosaic));
   if (band.valid) return;
   const std::scoped_lock turn(*band.turn);
   int has_nodata = 0;
@@ -88,19 +95,19 @@ Decoder::Decoder(const RasterFile& file, const StoredBand& band, const Mosaic& m
 }
 
 std::vector<double> Decoder::fetch(const Window& stored) {
-  const Window grid{0, 0, values_.GetYSize(), values_.GetXSize()};
-  return blocks_.read(stored, grid, std::bind_front(&Decoder::decode, this));
+  return blocks_.read(stored, grid(), std::bind_front(&Decoder::decode, this));
 }
 
 std::vector<double> Decoder::sample(const Window& stored) {
-  const Window grid{0, 0, values_.GetYSize(), values_.GetXSize()};
-  return blocks_.sample(stored, grid, std::bind_front(&Decoder::decode, this));
+  return blocks_.sample(stored, grid(), std::bind_front(&Decoder::decode, this));
 }
 
 Decoder::Values Decoder::decode(const Window& stored) {
   if (band_.chunks) band_.chunks->require(stored);
   std::optional<Values> plain = from_tiles(stored);
-  Values values = plain ? std::move(*plain) : through_gdal(stored);
+  Values values = plain                  ? std::move(*plain)
+                  : mosaic_.is_virtual() ? in_fixed_windows(stored)
+                                         : through_gdal(stored);
   if (band_.valid) band_.valid->apply(values);
   for (const double mark : file_.nodata.value_or(std::vector<double>())) {
     const auto is_mark = [&](double value) {
@@ -111,10 +118,33 @@ Decoder::Values Decoder::decode(const Window& stored) {
   return values;
 }
 
+// Where GDAL resamples, what it gives for a cell depends on the window that it is asked for. So it
+// is asked for one and the same, whoever wants the cell (journal/flood-fixed-windows.md).
+Decoder::Values Decoder::in_fixed_windows(const Window& stored) {
+  Values values(stored.size());
+  const Plane<double> all{values.data(), stored};
+  for (const Window& part : tiles_of(stored, kFixedRows, kFixedColumns)) {
+    const Index top = part.top - part.top % kFixedRows;
+    const Index left = part.left - part.left % kFixedColumns;
+    const Window core{top, left, top + kFixedRows, left + kFixedColumns};
+    const Window fixed = grid() & core.grown(mosaic_.resamples(core) ? kFixedMargin : 0);
+    const Values own = through_gdal(fixed);
+    for (Index row = part.top; row < part.bottom; ++row) {
+      std::copy_n(Plane<const double>{own.data(), fixed}.at(row, part.left), part.columns(),
+                  all.at(row, part.left));
+    }
+  }
+  return values;
+}
+
 Decoder::Values Decoder::through_gdal(const Window& stored) {
   const std::scoped_lock turn(*band_.turn);
-  if (!cover_) cover_ = band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr;
-  Values values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
+  if (!cover_ && mosaic_.is_virtual()) {
+    mended_ = mended(*band_.dataset);
+    cover_ = cover_of(*band_.dataset);
+  }
+  GDALDataset& dataset = mended_ ? *mended_ : *band_.dataset;
+  Values values = cells_of<double>(*dataset.GetRasterBand(1), GDT_Float64, stored, file_.path);
   const auto blank_where_zero = [&](GDALRasterBand& mask) {
     const auto valid = cells_of<float>(mask, GDT_Float32, stored, file_.path);
     for (std::size_t cell = 0; cell < values.size(); ++cell) {
@@ -123,7 +153,7 @@ Decoder::Values Decoder::through_gdal(const Window& stored) {
   };
   if (!band_.valid && values_.GetMaskFlags() != GMF_ALL_VALID &&
       !(has_plain_mask_ && nodata_ && blank(values, *nodata_))) {
-    blank_where_zero(*values_.GetMaskBand());
+    blank_where_zero(*dataset.GetRasterBand(1)->GetMaskBand());
   }
   if (!band_.valid && has_signed_bytes(*band_.dataset)) {
     for (double& value : values) {
@@ -132,8 +162,8 @@ Decoder::Values Decoder::through_gdal(const Window& stored) {
     }
   }
   // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
-  if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
-  if (*cover_) {
+  if (dataset.GetRasterCount() == 2) blank_where_zero(*dataset.GetRasterBand(2));
+  if (cover_ && *cover_) {
     const auto covered =
         cells_of<float>(*(*cover_)->GetRasterBand(1), GDT_Float32, stored, file_.path);
     for (std::size_t cell = 0; cell < values.size(); ++cell) {

@@ -21,7 +21,9 @@ class Decoder {
  private:
   using Values = std::vector<double>;
 
+  Window grid() const { return {0, 0, values_.GetYSize(), values_.GetXSize()}; }
   Values decode(const Window& stored);
+  Values in_fixed_windows(const Window& stored);
   Values through_gdal(const Window& stored);
   std::optional<Values> from_tiles(const Window& stored);
   GDALRasterBand* open(const Mosaic::Tile& tile);
@@ -34,6 +36,7 @@ class Decoder {
   std::optional<double> nodata_;
   bool has_plain_mask_ = false;                // it hides that value and no other
   std::optional<GDALDatasetUniquePtr> cover_;  // of a VRT, once it is needed
+  GDALDatasetUniquePtr mended_;                // likewise, if it needs that
   std::list<std::pair<const Mosaic::Tile*, GDALDatasetUniquePtr>> open_tiles_;  // the latest first
 };
 

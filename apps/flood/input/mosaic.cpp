@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "input/refuse.hpp"
+#include "input/text.hpp"
 #include "input/units.hpp"
 
 namespace flood {
@@ -55,20 +56,23 @@ Mosaic::Mosaic(GDALDataset& dataset)
     : scale_(dataset.GetRasterBand(1)->GetScale()), has_signed_bytes_(has_signed_bytes(dataset)) {
   const auto folder = folder_of_vrt(dataset.GetDescription());
   char** description = dataset.GetMetadata("xml:VRT");
+  is_virtual_ = description != nullptr || dataset.GetDriverName() == std::string_view("GTI");
   if (description == nullptr) return;
   const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
   const CPLXMLNode& band = *CPLGetXMLNode(root.get(), "VRTRasterBand");
   is_plain_ = is_plain_band(band);
+  if (CPLGetXMLNode(&band, "subClass") != nullptr) resampled_.push_back(kAll);
   for (const CPLXMLNode* source = band.psChild; source != nullptr; source = source->psNext) {
     if (source->eType != CXT_Element || !std::string_view(source->pszValue).ends_with("Source"))
       continue;
     const auto text = [&](const char* key, const char* otherwise = "") {
       return std::string(CPLGetXMLValue(source, key, otherwise));
     };
+    bool is_aligned = true;
     const auto rectangle = [&](const std::string& name) {
       const auto number = [&](const char* key, const char* otherwise) {
         const double value = CPLAtof(text((name + key).c_str(), otherwise).c_str());
-        is_plain_ = is_plain_ && value == std::round(value);
+        is_aligned = is_aligned && value == std::round(value);
         return value;
       };
       const double top = number(".yOff", "0");
@@ -83,8 +87,12 @@ Mosaic::Mosaic(GDALDataset& dataset)
                       text("ScaleRatio", "1") != "1" || !text("LUT").empty()});
     Tile& tile = tiles_.back();
     if (!text("NODATA").empty()) tile.nodata = CPLAtof(text("NODATA").c_str());
-    is_plain_ = is_plain_ && is_plain_source(*source) && tile.cells.rows() == tile.source.rows() &&
-                tile.cells.columns() == tile.source.columns();
+    is_aligned = is_aligned && tile.cells.rows() == tile.source.rows() &&
+                 tile.cells.columns() == tile.source.columns();
+    is_plain_ = is_plain_ && is_aligned && is_plain_source(*source);
+    if (!is_aligned || CPLGetXMLNode(source, "Kernel") != nullptr ||
+        lower_case(tile.path).ends_with(".vrt"))
+      resampled_.push_back(tile.cells.grown(1));
   }
   if (!tiles_.empty()) return;
   if (const CPLXMLNode* source = CPLGetXMLNode(root.get(), "GDALWarpOptions.SourceDataset")) {
@@ -93,6 +101,10 @@ Mosaic::Mosaic(GDALDataset& dataset)
                       .cells = kAll,
                       .is_warped = true});
   }
+}
+
+bool Mosaic::resamples(const Window& cells) const {
+  return std::ranges::any_of(resampled_, [&](const Window& one) { return !(one & cells).empty(); });
 }
 
 void Mosaic::require(const Heights* heights, const Window& window, const RasterFile& file) {

@@ -24,6 +24,11 @@ class Mosaic {
   // Whether it does no more than lay them over each other, cell for cell.
   bool is_plain() const { return is_plain_; }
 
+  // Whether GDAL makes its cells from those of other rasters.
+  bool is_virtual() const { return is_virtual_; }
+  // Whether it says that any of these cells are more than copies of a file's.
+  bool resamples(const Window& cells) const;
+
   // Throws InputError if a tile in the window is incomplete, or says otherwise of its values than
   // `heights`, if given. A tile is opened only when its cells are first read, because there may be
   // thousands.
@@ -31,6 +36,8 @@ class Mosaic {
 
  private:
   std::vector<Tile> tiles_;
+  std::vector<Window> resampled_;
+  bool is_virtual_ = false;
   bool is_plain_ = false;
   double scale_;
   bool has_signed_bytes_;

@@ -9,4 +9,7 @@ namespace flood {
 // a raster that needs none.
 GDALDatasetUniquePtr cover_of(GDALDataset& dataset);
 
+// A twin of a VRT whose averages leave no cell unset. Null for a raster that needs none.
+GDALDatasetUniquePtr mended(GDALDataset& dataset);
+
 }  // namespace flood

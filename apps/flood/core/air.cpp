@@ -150,4 +150,20 @@ Weather::Value Air::value_of(const AirValue& value, double time, bool is_directi
   return {grids[interval.before], grids[interval.after], interval.share};
 }
 
+// With a node in each pixel, and in each cell around all that the nodes of a run may span.
+void check_air_grids(const AirGrids& grids, const Window& cells, double from, double until) {
+  const Index widest = widest_spacing_for(grids);
+  const Window nodes = nodes_around(cells, widest);
+  const Window span{0, 0, (nodes.bottom - 1) * widest + 1, (nodes.right - 1) * widest + 1};
+  const auto longest = static_cast<double>(std::max(cells.rows(), cells.columns()));
+  const auto spacing = static_cast<Index>(std::clamp(grids.pixel_size, 1.0, longest));
+  const Window within{0, 0, (span.bottom - 1) / spacing + 1, (span.right - 1) / spacing + 1};
+  const std::vector<double>& times = grids.times;
+  for (std::size_t time = 0; time < times.size(); ++time) {
+    if (times[time] <= from || (time > 0 && times[time - 1] >= until)) continue;
+    grids.read(time, within, spacing);
+    for (const Edge edge : kEdges) grids.read(time, cells_on(edge, span), 1);
+  }
+}
+
 }  // namespace flood

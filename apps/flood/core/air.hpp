@@ -75,4 +75,7 @@ class Air {
 Index widest_spacing_for(const AirGrids& grids);
 Window nodes_around(const Window& cells, Index spacing);
 
+// Reads all that a run on these cells needs between two times. Throws InputError.
+void check_air_grids(const AirGrids& grids, const Window& cells, double from, double until);
+
 }  // namespace flood

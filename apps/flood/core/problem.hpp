@@ -140,6 +140,10 @@ struct RainGrid {
   std::function<std::vector<double>(std::size_t period, std::span<const PixelRun> pixels)> rates;
 
   std::vector<std::size_t> gaps;  // the periods that are dry only because its file lacks them
+
+  // Set if its times end with the duration that it was read for. Reads it for another. Throws
+  // InputError.
+  std::function<RainGrid(double duration)> read_until;
 };
 
 struct Gauge {

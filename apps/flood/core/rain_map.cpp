@@ -165,8 +165,10 @@ void check_all_periods(const RainGrid& rain, std::span<const PixelRun> runs) {
       pixels += runs[count++].count;
     parts.push_back(std::exchange(runs, runs.subspan(count)).first(count));
   }
-  for (std::size_t period = 0; period + 1 < rain.times.size(); ++period)
+  for (std::size_t period = 0; period + 1 < rain.times.size(); ++period) {
+    if (rain.times[period] == rain.times[period + 1]) continue;
     in_parallel(parts.size(), [&](std::size_t part) { rain.rates(period, parts[part]); });
+  }
 }
 
 // A map keeps what lies inside a border inside it.

@@ -6,6 +6,9 @@
 #include <map>
 #include <utility>
 
+#include "core/air.hpp"
+#include "core/rain_map.hpp"
+
 namespace flood {
 namespace {
 
@@ -49,7 +52,7 @@ std::optional<std::size_t> first_change(const Series& old, const Series& now) {
   return same == 0 ? 0 : same - 1;
 }
 
-// The duration comes last, as it needs series that reach it.
+// The duration comes last.
 std::vector<std::vector<std::size_t>> by_file(std::span<const Feed> feeds) {
   std::vector<std::vector<std::size_t>> groups;
   std::map<std::string_view, std::size_t> places;
@@ -74,6 +77,7 @@ bool agree(const Series& one, const Series& other, double from, double until) {
 Updates::Updates(Problem problem)
     : problem_(std::move(problem)),
       fixed_grids_(problem_.rain_grids),
+      read_until_(problem_.duration),
       in_force_(problem_.feeds.size()),
       refusals_(problem_.feeds.size()) {
   for (const Series* series : series_of(problem_)) {
@@ -82,8 +86,10 @@ Updates::Updates(Problem problem)
 }
 
 // The feed's rows in force, with those of its file put in.
-Series Updates::offer_of(std::size_t feed, double now) const {
-  const Series offer = problem_.feeds[feed].read(now, problem_.duration);
+Series Updates::offer_of(std::size_t feed, double now, double duration) const {
+  const Series offer = problem_.feeds[feed].read(now, duration);
+  if (feed == kDurationFeed && offer.values[0] < duration && offer.values[0] <= now)
+    throw InputError(fmt::format("the run is already past {:.12g} s", offer.values[0]));
   Series series = in_force_[feed];
   if (offer.times[0] > now) pin_before(series, offer.times[0], offer.values[0]);
   for (std::size_t row = 0; row < offer.times.size(); ++row) {
@@ -93,9 +99,8 @@ Series Updates::offer_of(std::size_t feed, double now) const {
 }
 
 // By feed. This and the next two are as it will be once `more` rows have been taken.
-std::map<std::size_t, std::vector<double>> Updates::versions_with(
-    std::span<const FeedRow> more) const {
-  std::map<std::size_t, std::vector<double>> versions;
+Updates::Versions Updates::versions_with(std::span<const FeedRow> more) const {
+  Versions versions;
   for (const std::span<const FeedRow> rows : {std::span(taken_), more}) {
     for (const FeedRow& row : rows) {
       if (problem_.feeds[row.feed].has_versions()) versions[row.feed].push_back(row.value);
@@ -115,8 +120,11 @@ AirPlan Updates::live_air(std::span<const FeedRow> more, double duration) const 
   return air;
 }
 
-std::vector<RainGrid> Updates::live_grids(std::span<const FeedRow> more, double duration) const {
-  std::vector<RainGrid> grids;
+std::vector<RainGrid> Updates::rain_grids(std::span<const FeedRow> more, double duration) const {
+  std::vector<RainGrid> grids = fixed_grids_;
+  for (RainGrid& grid : grids) {
+    if (grid.read_until && duration != read_until_) grid = grid.read_until(duration);
+  }
   for (const auto& [feed, numbers] : versions_with(more)) {
     if (!problem_.feeds[feed].grids) continue;
     std::ranges::move(problem_.feeds[feed].grids(numbers, duration), std::back_inserter(grids));
@@ -125,9 +133,6 @@ std::vector<RainGrid> Updates::live_grids(std::span<const FeedRow> more, double 
 }
 
 void Updates::check_duration(double duration, double now, std::span<const Series> series) const {
-  if (duration <= now && !taken_.empty()) {
-    throw InputError(fmt::format("the run is already past {:.12g} s", duration));
-  }
   // That step was cut short, and has a frame.
   if (problem_.time_step && now >= problem_.duration && !taken_.empty())
     throw InputError("the run has taken its last step");
@@ -139,16 +144,37 @@ void Updates::check_duration(double duration, double now, std::span<const Series
   }
 }
 
+// A gap in the added time would otherwise end the run once it is too late to shorten it again.
+void Updates::check_grids(std::span<const FeedRow> more, double duration) {
+  const std::pair asked(duration, versions_with(more));
+  if (asked == refused_grids_.first) throw InputError(refused_grids_.second);
+  try {
+    const AirPlan air = live_air(more, duration);
+    std::vector<RainGrid> rains = rain_grids(more, duration);
+    if (duration <= problem_.duration) return;
+    for_each_value(air, [&](const AirValue& value) {
+      if (value.grids) check_air_grids(*value.grids, problem_.grid(), problem_.duration, duration);
+    });
+    for (RainGrid& rain : rains) {
+      for (double& time : rain.times) time = std::max(time, problem_.duration);
+      check_wide_rain_grid(rain, problem_.grid());
+    }
+  } catch (const InputError& error) {
+    refused_grids_ = {asked, error.what()};
+    throw;
+  }
+}
+
 // The new offers of feeds that share a file, all from one version of it, or else none.
-std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> feeds,
-                                                 double now) const {
+std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> feeds, double now,
+                                                 double duration) const {
   const auto read_all = [&] {
     std::map<std::size_t, Series> offers;
     std::optional<std::string> refusal;
     // Each must see every look, to count a folder's versions as the others do.
     for (const std::size_t feed : feeds) {
       try {
-        offers[feed] = offer_of(feed, now);
+        offers[feed] = offer_of(feed, now, duration);
       } catch (const InputError& error) {
         refusal = refusal.value_or(error.what());
       }
@@ -166,8 +192,7 @@ std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> fe
     if (first_change(offers[feed], again) ||
         (one.has_versions() && again.values != offers[feeds[0]].values))
       throw InputError(one.name + ": it is being written");
-    if (one.air_grids)
-      live_air(std::array{FeedRow{now, feed, 0, again.values[0]}}, problem_.duration);
+    if (one.air_grids) live_air(std::array{FeedRow{now, feed, 0, again.values[0]}}, duration);
   }
   std::erase_if(offers, is_old);
   return offers;
@@ -176,13 +201,17 @@ std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> fe
 Updates::News Updates::look(double now) {
   News news;
   std::vector<Series> series = in_force_;
-  for (const std::vector<std::size_t>& feeds : by_file(problem_.feeds)) {
+  double duration = problem_.duration;
+  std::vector<std::vector<std::size_t>> groups = by_file(problem_.feeds);
+  // A longer duration needs series that reach it, and shorter series a duration that they reach.
+  if (read_until_ < duration) std::ranges::reverse(groups);
+  for (const std::vector<std::size_t>& feeds : groups) {
     try {
-      for (auto& [feed, offer] : offers_of(feeds, now)) {
+      for (auto& [feed, offer] : offers_of(feeds, now, duration)) {
         if (feed == kDurationFeed) {
           check_duration(offer.values[0], now, series);
-          live_grids(news.rows, offer.values[0]);
-          live_air(news.rows, offer.values[0]);
+          check_grids(news.rows, offer.values[0]);
+          duration = offer.values[0];
         }
         for (std::size_t row = first_change(series[feed], offer).value_or(0);
              row < offer.times.size(); ++row) {
@@ -217,7 +246,7 @@ void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
   for (const auto& [feed, series] : updated) {
     Series offer;
     try {
-      offer = offer_of(feed, now);
+      offer = offer_of(feed, now, problem_.duration);
     } catch (const InputError&) {  // which the next look reports
       continue;
     }
@@ -244,8 +273,7 @@ bool Updates::catch_up(std::span<const FeedRow> rows) {
   taken_.assign(rows.begin(), rows.end());
   problem_.duration = in_force_[kDurationFeed].values[0];
   problem_.air = live_air({}, problem_.duration);
-  problem_.rain_grids = fixed_grids_;
-  std::ranges::move(live_grids({}, problem_.duration), std::back_inserter(problem_.rain_grids));
+  problem_.rain_grids = rain_grids({}, problem_.duration);
   for (Series* series : series_of(problem_)) {
     if (!series->feed) continue;
     Series rows_for_model = problem_.feeds[*series->feed].for_model(in_force_[*series->feed]);

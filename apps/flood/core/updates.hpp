@@ -7,7 +7,8 @@
 namespace flood {
 
 // A problem with the newest versions of its feeds that the run has taken. The rows that were taken,
-// and when, decide all steps, so they are what a run saves and what repeats it.
+// and when, decide all steps, so they are what a run saves and what repeats it. All that depends
+// on a feed, the duration too, is made from those rows alone, so what is refused changes nothing.
 class Updates {
  public:
   explicit Updates(Problem problem);
@@ -39,18 +40,24 @@ class Updates {
   std::vector<std::string> describe(std::span<const FeedRow> rows) const;
 
  private:
-  Series offer_of(std::size_t feed, double now) const;
-  std::map<std::size_t, Series> offers_of(std::span<const std::size_t> feeds, double now) const;
-  std::map<std::size_t, std::vector<double>> versions_with(std::span<const FeedRow> more) const;
+  using Versions = std::map<std::size_t, std::vector<double>>;
+
+  Series offer_of(std::size_t feed, double now, double duration) const;
+  std::map<std::size_t, Series> offers_of(std::span<const std::size_t> feeds, double now,
+                                          double duration) const;
+  Versions versions_with(std::span<const FeedRow> more) const;
   AirPlan live_air(std::span<const FeedRow> more, double duration) const;
-  std::vector<RainGrid> live_grids(std::span<const FeedRow> more, double duration) const;
+  std::vector<RainGrid> rain_grids(std::span<const FeedRow> more, double duration) const;
   void check_duration(double duration, double now, std::span<const Series> series) const;
+  void check_grids(std::span<const FeedRow> more, double duration);
 
   Problem problem_;
   std::vector<RainGrid> fixed_grids_;
+  double read_until_;  // the scenario's duration, which the run may not have taken
   std::vector<FeedRow> taken_;
   std::vector<Series> in_force_;       // by feed, in the user's units
   std::vector<std::string> refusals_;  // by feed, of the last look
+  std::pair<std::pair<double, Versions>, std::string> refused_grids_;  // which take long to check
 };
 
 // On standard error, since a resume would drop what is printed in supersteps that it takes again.

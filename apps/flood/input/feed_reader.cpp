@@ -101,6 +101,24 @@ class LiveSeries {
   std::variant<Series, InputError> last_;
 };
 
+// A run that has refused a shorter duration needs more of the file than the scenario has asked for.
+std::function<Series(double, double)> fixed_series(const std::function<Series(double until)>& read,
+                                                   double until) {
+  return [read, until, series = read(until), refusal = std::pair(0.0, std::string())](
+             double, double duration) mutable {
+    if (duration > until && duration != refusal.first) {
+      try {
+        read(duration);
+        until = duration;
+      } catch (const InputError& error) {
+        refusal = {duration, error.what()};
+      }
+    }
+    if (duration > until) throw InputError(refusal.second);
+    return series;
+  };
+}
+
 std::function<Series(double, double)> replay_of(ForcingRecord::Taken taken) {
   return [taken = std::move(taken), newest = -1.0, rows = Series()](double now, double) mutable {
     const double due = std::prev(taken.updates.upper_bound(now))->first;
@@ -174,11 +192,12 @@ Series FeedReader::series(const Section& section, const Quantity& quantity,
     feed.is_live = true;
   } else {
     polder::declare_input(file.path);
-    series = checked(read_series(file, quantity, problem_.duration, problem_.start_time), quantity,
-                     section.place(key));
-    series = adjust(std::move(series));
-    feed.read = [series](double, double) { return series; };
-    series = feed.for_model(std::move(series));
+    feed.read = fixed_series(
+        [=, &quantity, from = problem_.start_time, place = section.place(key)](double until) {
+          return adjust(checked(read_series(file, quantity, until, from), quantity, place));
+        },
+        problem_.duration);
+    series = feed.for_model(feed.read(problem_.start_time, problem_.duration));
   }
   series.feed = add(std::move(feed));
   return series;

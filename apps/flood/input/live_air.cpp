@@ -43,7 +43,9 @@ class LiveAir : public std::enable_shared_from_this<LiveAir> {
         start_time_(start_time) {}
 
   Series read(double /*now*/, double duration) {
-    return live_.read(duration, [&](double version) { check_values(open(version)); });
+    return live_.read(duration, [&](double version) {
+      check_air_grids(open(version), terrain_.grid(), -HUGE_VAL, HUGE_VAL);
+    });
   }
 
   AirGrids grids(std::span<const double> numbers, double duration) {
@@ -69,21 +71,6 @@ class LiveAir : public std::enable_shared_from_this<LiveAir> {
     double pixel_size = 0;
     std::optional<float> north_x;  // of its own axes
   };
-
-  // With a node in each pixel, and in each cell around all that the nodes of a run may span.
-  void check_values(const AirGrids& grids) const {
-    const Window cells = terrain_.grid();
-    const Index widest = widest_spacing_for(grids);
-    const Window nodes = nodes_around(cells, widest);
-    const Window span{0, 0, (nodes.bottom - 1) * widest + 1, (nodes.right - 1) * widest + 1};
-    const auto longest = static_cast<double>(std::max(cells.rows(), cells.columns()));
-    const auto spacing = static_cast<Index>(std::clamp(grids.pixel_size, 1.0, longest));
-    const Window within{0, 0, (span.bottom - 1) / spacing + 1, (span.right - 1) / spacing + 1};
-    for (std::size_t time = 0; time < grids.times.size(); ++time) {
-      grids.read(time, within, spacing);
-      for (const Edge edge : kEdges) grids.read(time, cells_on(edge, span), 1);
-    }
-  }
 
   void require_same_axes(double first, double later) const {
     if (outlines_.at(first).north_x == outlines_.at(later).north_x) return;

@@ -103,7 +103,7 @@ class LiveRain : public std::enable_shared_from_this<LiveRain> {
     RainFile copy = file_;
     copy.raster = live_.copy_of(version);
     Fingerprint fingerprint;
-    RainGrid grid = read_rain_grid(copy, terrain_, start_time_, duration, fingerprint);
+    RainGrid grid = read_rain_grid(copy, terrain_, cells_, start_time_, duration, fingerprint);
     LiveFile::agree_on(copy.raster, fingerprint);
     return grid;
   }

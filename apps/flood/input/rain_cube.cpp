@@ -252,8 +252,8 @@ class RainCube {
 
 }  // namespace
 
-RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double from, double until,
-                        Fingerprint& fingerprint) {
+RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, const Window& cells,
+                        double from, double until, Fingerprint& fingerprint) {
   const auto cube = std::make_shared<const RainCube>(file, from, until);
   const PixelFinder finder(terrain, cube->first());
   finder.add_to(fingerprint);
@@ -263,7 +263,11 @@ RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double fro
                          std::size_t period, std::span<const PixelRun> pixels) {
     return around == 0 ? cube->rates(period, pixels) : cube->rates(period, wrapped(pixels, around));
   };
-  return {terrain.grid(), finder, cube->times(), rates, cube->gaps()};
+  const auto read_until = [=](double duration) {
+    Fingerprint unused;
+    return read_rain_grid(file, terrain, cells, from, duration, unused);
+  };
+  return {cells, finder, cube->times(), rates, cube->gaps(), read_until};
 }
 
 std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from,

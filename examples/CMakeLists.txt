@@ -1,4 +1,4 @@
-foreach(name IN ITEMS conjugate_gradients drifters heat heat3d mesh pagerank particles)
+foreach(name IN ITEMS conjugate_gradients drifters heat heat3d mesh pagerank particles river)
   add_executable(example-${name} ${name}.cpp)
   target_link_libraries(example-${name} PRIVATE polder::polder fmt::fmt)
 endforeach()

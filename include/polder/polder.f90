@@ -53,13 +53,18 @@ module polder
       integer(c_int) :: polder_pod_level
     end function
 
-    function polder_f_declare_array(name, mold, upper, lower, halo, access, per_pod) bind(c)
+    function polder_pods() bind(c, name='polder_f_pods')
+      import
+      integer(c_int) :: polder_pods
+    end function
+
+    function polder_f_declare_array(name, mold, upper, lower, halo, access, per_pod, cuts) bind(c)
       import
       character(*, c_char), intent(in) :: name
       type(*), intent(in) :: mold(..), upper(..)
       type(*), intent(in), optional :: lower(..)
       integer(c_int), intent(in), optional :: halo, access
-      type(*), intent(in), optional :: per_pod(..)
+      type(*), intent(in), optional :: per_pod(..), cuts(..)
       type(polder_array) :: polder_f_declare_array
     end function
 
@@ -584,14 +589,16 @@ module polder
   ! procedure is bind(c). So each that takes an array has a plain one in front of it.
 contains
   ! Its cells have the type of `mold`, and start as zero. The lower bounds are 1 unless given.
-  function polder_declare_array(name, mold, upper, lower, halo, access, per_pod)
+  ! With `cuts`, only the last dimension is cut, and a new tile starts at each of them.
+  function polder_declare_array(name, mold, upper, lower, halo, access, per_pod, cuts)
     character(*, c_char), intent(in) :: name
     type(*), intent(in) :: mold(..), upper(..)
     type(*), intent(in), optional :: lower(..)
     integer(c_int), intent(in), optional :: halo, access
-    type(*), intent(in), optional :: per_pod(..)
+    type(*), intent(in), optional :: per_pod(..), cuts(..)
     type(polder_array) :: polder_declare_array
-    polder_declare_array = polder_f_declare_array(name, mold, upper, lower, halo, access, per_pod)
+    polder_declare_array = polder_f_declare_array(name, mold, upper, lower, halo, access, &
+                                                  per_pod, cuts)
   end function
 
   ! The bounds of this worker's own cells.

@@ -72,10 +72,11 @@ void polder_f_finish() { polder_finish(); }
 void polder_f_fail(Any message) { polder_fail(Argument(message).text().c_str()); }
 int polder_f_rank() { return polder_rank(); }
 int polder_f_ranks() { return polder_group_size(0); }
+int polder_f_pods() { return polder_group_size(0) / polder_group_size(polder_levels() - 1); }
 int polder_f_pod_level() { return polder_levels() - 1; }
 
 FortranArray polder_f_declare_array(Any name, Any mold, Any upper, Any lower, const int* halo,
-                                    const polder_access* access, Any per_pod) {
+                                    const polder_access* access, Any per_pod, Any cuts) {
   const std::string text = Argument(name).text();
   const int dimensions = static_cast<int>(Argument(upper).count());
   if (dimensions < 1 || dimensions > 3) polder_fail("an array has one to three dimensions");
@@ -85,6 +86,9 @@ FortranArray polder_f_declare_array(Any name, Any mold, Any upper, Any lower, co
     spec.layout.bounds.end[d] = points_in(upper, dimensions)[d] + 1;
     spec.halo_before[d] = spec.halo_after[d] = halo != nullptr ? *halo : 0;
   }
+  const auto starts = cuts != nullptr ? Argument(cuts).integers() : std::vector<std::int64_t>();
+  spec.layout.cuts[0] = starts.data();
+  spec.layout.cut_counts[0] = starts.size();
   if (access != nullptr) spec.access = *access;
   const bool is_per_pod = per_pod != nullptr && Argument(per_pod).bytes()[0] != 0;
   return {is_per_pod ? polder_declare_pod_array(&spec, nullptr) : polder_declare_array(&spec),

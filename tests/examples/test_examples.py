@@ -12,6 +12,7 @@ import scipy.sparse.linalg
 import xarray
 
 from local_cluster import ROOT, program, run, wait_until
+from river_model import river_lines
 from scripted import PROTECTED, PYTHON, PYTHON_ENV, finish_through_a_crash
 
 EXAMPLES = ROOT / "examples"
@@ -220,3 +221,16 @@ def test_particles(same_everywhere):
     last = same_everywhere(program("example-particles"), count, steps)[-1]
     assert float(last.split()[1]) == pytest.approx(inertia, rel=1e-9)
     assert int(last.split()[3]) == count * steps // 100
+
+
+@pytest.mark.parametrize("basins, side", [(8, 32), (1, 5), (3, 2)])
+def test_the_river_keeps_its_water(same_everywhere, basins, side):
+    epochs = 10 if side > 5 else 20
+    lines = same_everywhere(program("example-river"), basins, side, epochs)
+    assert lines == river_lines(basins, side, epochs)
+
+
+@pytest.mark.parametrize("shape", ["1", "5", "3x2", "9x1"])
+def test_the_river_on_any_shape(start_job, shape):
+    job = start_job(f"--shape {shape} --protect off", program("example-river"), 7, 9, 3)
+    assert job.finish().stdout.splitlines() == river_lines(7, 9, 3)

@@ -109,6 +109,7 @@ std::string details(const LetterBody& message) {
                    });
                  },
                  [](const CauseMessage& word) { return type_name(word.body); },
+                 [](const LinkWord& word) { return type_name(word.body); },
                  [](const Probe& probe) { return probe.suspect.name; },
                  [](const Ending& ending) { return describe(ending); },
                  [](const auto& other) {

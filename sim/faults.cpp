@@ -85,6 +85,7 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
   if (kind == kDrainSeveral) return drain_several(victim);
   if (kind == kSlowLinks) return slow_links(victim);
   if (kind == kSickMachine) return sicken(victim);
+  if (kind == kPartialCut) return cut_partly(victim);
   if (kind == kOverload) return overload();
   inflict_severe(kind, victim);
   return true;
@@ -155,6 +156,33 @@ bool Faults::slow_links(Agent& victim) {
   calm_from_ = world_.clock.now() + 2 * world_.settings.cut_off;
   for (Agent* other : some_of(world_.living())) {
     if (other != &victim) world_.network.congest(victim.host(), other->host(), calm_from_);
+  }
+  return true;
+}
+
+// It lasts for longer than any wait is borne, so the job halts unless one end gives way. Only the
+// host whose links are all bad is struck, so no other pod may pay for it.
+bool Faults::cut_partly(Agent& victim) {
+  Random& random = world_.random;
+  if (!world_.settings.protect || !is_all_well() || world_.clock.now() < calm_from_) return false;
+  const bool is_of_the_host = random.percent(35);
+  Agents others = random.percent(60) ? pod_of(victim) : world_.living();
+  Agent& other = is_of_the_host ? victim : *random.pick(others);
+  for (const Agent* end : {&victim, &other}) {
+    const std::optional<Pod> pod = ledger_.pod_of(*end);
+    if (!pod || count_domains(ledger_.view(*pod).seats) < kDomains) return false;
+  }
+  const Duration length = 4 * world_.settings.cut_off;
+  calm_from_ = world_.clock.now() + length;
+  ail(victim, length);
+  ail(other, length);
+  const std::uint64_t most_bytes = is_of_the_host ? 1400 : random.one_of({0, 0, 200, 400, 1400});
+  const bool is_mutual = random.percent(60);
+  for (const Host& host : world_.hosts) {
+    if (&host == &victim.host() || !(is_of_the_host || &host == &other.host())) continue;
+    world_.network.add(BrokenLink{host.number, victim.host().number, most_bytes, calm_from_});
+    if (is_mutual)
+      world_.network.add(BrokenLink{victim.host().number, host.number, most_bytes, calm_from_});
   }
   return true;
 }

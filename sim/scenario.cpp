@@ -108,6 +108,13 @@ void add_bad_links(Scenario& scenario, std::uint64_t seed) {
   scenario.faults.insert(place, {scenario.within_promise ? kSlowLinks : kBrokenLink, place->from});
 }
 
+void add_partial_cut(Scenario& scenario, std::uint64_t seed) {
+  Random random(mix(seed, 31));
+  if (!scenario.settings.protect || scenario.settings.lone || !random.percent(10)) return;
+  const auto place = std::next(scenario.faults.begin(), random.below(scenario.faults.size()));
+  scenario.faults.insert(place, {kPartialCut, place->from});
+}
+
 // It comes just before another fault, which may then meet a job save that only some pods have
 // stored.
 void add_hung_disk(Scenario& scenario, std::uint64_t seed) {
@@ -135,31 +142,19 @@ bool hits_machines_singly(FaultKind kind) {
 }
 
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{"pause",
-                              "store outage",
-                              "brief cut",
-                              "slow-down",
-                              "hung disk",
-                              "killed worker",
-                              "crash",
-                              "crash in every pod",
-                              "freeze",
-                              "machine cut",
-                              "pod cut",
-                              "drain",
-                              "several drains",
-                              "slow links",
-                              "sick machine",
-                              "overload",
-                              "stop",
-                              "power cut",
-                              "long cut",
-                              "broken link",
-                              "crash of neighbours",
-                              "crash of a pod",
-                              "full disk",
-                              "dead disk",
-                              "corrupt disk"};
+  constexpr std::array kNames{"pause",          "store outage",
+                              "brief cut",      "slow-down",
+                              "hung disk",      "killed worker",
+                              "crash",          "crash in every pod",
+                              "freeze",         "machine cut",
+                              "pod cut",        "drain",
+                              "several drains", "slow links",
+                              "sick machine",   "partial cut",
+                              "overload",       "stop",
+                              "power cut",      "long cut",
+                              "broken link",    "crash of neighbours",
+                              "crash of a pod", "full disk",
+                              "dead disk",      "corrupt disk"};
   return kNames.at(index(kind));
 }
 
@@ -193,6 +188,7 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   if (random.percent(50)) scenario.settings.most_direct_seats = random.one_of({0, 0, 2});
   add_slow_downs(scenario, seed);
   add_bad_links(scenario, seed);
+  add_partial_cut(scenario, seed);
   add_hung_disk(scenario, seed);
   add_sickness(scenario, seed);
   // So that short logs of observed values travel in several parts too.

@@ -180,6 +180,8 @@ class Schedule : Observer {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (note->text.find(" is sick") != std::string::npos)
       ++coverage_["moved a sick machine's seats"];
+    if (note->text.find(" gives way") != std::string::npos)
+      ++coverage_["one end of a broken link gave way"];
     const bool resumes = note->kind == "plan" && note->numbers.at("superstep") > 0;
     ++coverage_[resumes ? "resumed from a job save" : "noted: " + note->kind];
   }

@@ -27,9 +27,9 @@ purpose. A disk has none yet: see [that bug](one-hung-disk-stops-the-saves-in-me
 Two designs were dropped on paper. Counting broken connections would halt a job whose link is poor but moves. Sounding each link with a
 large echo would halt a job that never needs one.
 
-**Cost.** Nine bytes and two table look-ups for each letter, and a look at the clock for each TLS record of a large frame. The job halts, although
-evicting one end might have let it go on: nothing tells which end is at fault. A link that breaks part of the way through the same large
+**Cost.** Nine bytes and two table look-ups for each letter, and a look at the clock for each TLS record of a large frame. At first the job halted, although
+evicting one end might have let it go on. [One end now gives way](../broken-links.md). A link that breaks part of the way through the same large
 frame every time still counts as moving.
 
-**Test.** `test_a_link_that_loses_large_packets_halts_the_job` in `tests/faults/test_cuts.py`, `ACopy.*` in `tests/protocol/waits_test.cpp`,
+**Test.** `test_a_link_that_loses_large_packets_halts_an_unprotected_job` in `tests/faults/test_cuts.py`, `ACopy.*` in `tests/protocol/waits_test.cpp`,
 and the simulator's broken and slow links (`tests/sim/links_test.cpp`).

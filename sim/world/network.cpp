@@ -50,13 +50,14 @@ void Network::congest(Host& from, Host& to, Time until) {
 
 bool Network::loses(const Host& from, const Host& to, const Frame& frame) const {
   return std::ranges::any_of(broken_links_, [&](const BrokenLink& link) {
-    return link.from == from.number && link.to == to.number && size_of(frame) > link.most_bytes;
+    return link.from == from.number && link.to == to.number && size_of(frame) > link.most_bytes &&
+           link.heals > world_.clock.now();
   });
 }
 
 bool Network::is_cut() const {
-  return !broken_links_.empty() ||
-         std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut.heals > world_.clock.now(); });
+  const auto lasts = [&](const auto& fault) { return fault.heals > world_.clock.now(); };
+  return std::ranges::any_of(broken_links_, lasts) || std::ranges::any_of(cuts_, lasts);
 }
 
 const Cut* Network::cut(const Host& from, const Host& to) const {

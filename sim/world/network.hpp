@@ -26,11 +26,12 @@ struct Cut {
   Time heals;
 };
 
-// Loses frames in one direction, until the next run.
+// Loses frames in one direction, until the next run at the latest.
 struct BrokenLink {
   std::size_t from = 0;
   std::size_t to = 0;
   std::uint64_t most_bytes = 0;  // of a frame that gets through
+  Time heals = Time::max();
 };
 
 class Network {

@@ -12,6 +12,7 @@
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/lifecycle/spare_file_server.hpp"
 #include "protocol/membership/departure.hpp"
+#include "protocol/membership/link_judge.hpp"
 #include "protocol/membership/loss_watch.hpp"
 #include "protocol/membership/offices.hpp"
 #include "protocol/membership/spare_contacts.hpp"
@@ -82,7 +83,9 @@ class Machine::Parts {
   Duration choose_turn() const;
   void think();
   void check_silence();
-  void check_waits();
+  void check_links();
+  void check_waits(const std::vector<Waits::Stall>& stalls);
+  void check_answers();
   bool is_seated(MachineId id) const;
   std::string name_of(const Endpoint& machine) const;
   void propose_verdict();
@@ -93,6 +96,7 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
+  LinkJudge link_judge_{context_};
   CauseHolder cause_holder_{context_, self_};
   DiskRecorder disk_recorder_{context_, self_.record};
   Applicant applicant_{context_, self_, disk_recorder_};
@@ -255,6 +259,8 @@ void Machine::Parts::receive(Letter letter) {
   } else if (const auto* probe = std::get_if<Probe>(&letter.message)) {
     witness_.receive(letter.from, *probe);
     context_.stirred = true;
+  } else if (const auto* link_word = std::get_if<LinkWord>(&letter.message)) {
+    link_judge_.receive(letter.from, *link_word);
   } else if (auto* news = std::get_if<ViewNews>(&letter.message)) {
     const bool is_old =
         has_view(news->pod) && news->view.number < context_.roster->view(news->pod).number;
@@ -362,6 +368,9 @@ void Machine::Parts::install(Pod pod, PodView view) {
     context_.directory.appoint(pod);
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
+    // What they failed to send is now sought elsewhere.
+    for (const Member& evicted : context_.roster->view(pod).evicted)
+      context_.post.waits().forget(evicted.id);
     choose_keepers();
     if (pod_member_ && !context_.roster->pod_of(context_.self.id))
       return leave(departure_.farewell());
@@ -387,7 +396,7 @@ void Machine::Parts::take_seat() {
   if (!knows_all) return;
   if (!context_.roster->pod_of(context_.self.id)) return leave(departure_.farewell());
   spare_file_server_.reset();
-  pod_member_.emplace(context_, disk_recorder_, copier_, *appointment, self_.files);
+  pod_member_.emplace(context_, disk_recorder_, copier_, link_judge_, *appointment, self_.files);
   if (auto image = prefetcher_.take())
     pod_member_->copy_receiver().accept(context_.self, image->first, std::move(image->second));
 }
@@ -526,11 +535,28 @@ std::string Machine::Parts::name_of(const Endpoint& machine) const {
   return std::ranges::find(view.seats, machine.id, &Member::id)->name;
 }
 
+void Machine::Parts::check_links() {
+  Post& post = context_.post;
+  const std::vector<Waits::Stall> stalls = post.waits().stalls(context_.settings.cut_off);
+  std::vector<MachineId> troubles = post.unanswered_for(kShortestStall);
+  // Silence on a link that has yet to wake says nothing.
+  std::erase_if(troubles, [&](MachineId id) {
+    return !post.last_heard(id) && post.unanswered(id) < wake_time(context_.settings);
+  });
+  for (const Waits::Stall& stall : stalls) troubles.push_back(stall.peer.id);
+  std::ranges::copy(post.waits().doubted(), std::back_inserter(troubles));
+  link_judge_.think(troubles, !pod_member_ || pod_member_->is_empty_handed());
+  if (link_judge_.is_mending()) return;
+  check_answers();
+  if (pod_member_ && !pod_member_->is_leaving()) watch_for_losses(context_);
+  check_waits(stalls);
+}
+
 // The job does not wait for a machine without a seat, except for a save that it hands out. A peer
 // that does not answer at all is left to the rule for silence.
-void Machine::Parts::check_waits() {
+void Machine::Parts::check_waits(const std::vector<Waits::Stall>& stalls) {
   const Duration cut_off = context_.settings.cut_off;
-  for (const auto& [peer, kind, length] : context_.post.waits().stalls(cut_off)) {
+  for (const auto& [peer, kind, length] : stalls) {
     if (!is_seated(kind == Wait::Kind::kPieces ? context_.self.id : peer.id)) continue;
     if (length > cut_off && context_.post.heard_within(peer.id, 2 * kHeartbeat)) {
       context_.conclude(
@@ -543,12 +569,8 @@ void Machine::Parts::check_waits() {
   }
 }
 
-void Machine::Parts::check_silence() {
+void Machine::Parts::check_answers() {
   const Duration cut_off = context_.settings.cut_off;
-  if (!pod_member_ && applicant_.silence() > (context_.plan ? context_.patience() : cut_off) + 1s) {
-    return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
-  }
-  context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
     if (!is_seated(id)) continue;
     context_.conclude(Outcome::kHalted,
@@ -556,12 +578,19 @@ void Machine::Parts::check_silence() {
                                   index(*context_.roster->pod_of(id)), seconds(cut_off),
                                   name_of({id}), context_.self.name));
   }
+}
+
+void Machine::Parts::check_silence() {
+  const Duration cut_off = context_.settings.cut_off;
+  if (!pod_member_ && applicant_.silence() > (context_.plan ? context_.patience() : cut_off) + 1s) {
+    return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
+  }
+  context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
+  check_links();
   if (pod_member_ && !pod_member_->is_leaving()) {
-    watch_for_losses(context_);
     store_watch_.think(context_);
     if (pod_member_->is_root()) office_board_.announce_changes();
   }
-  check_waits();
   // Nobody tells a machine that is leaving of the next view.
   if (pod_member_ && (context_.draining_since || pod_member_->is_leaving()))
     context_.directory.doubt(pod_member_->pod());
@@ -583,7 +612,9 @@ void Machine::Parts::propose_verdict() {
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
   const bool deaf = context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
                     context_.now - context_.post.last_heard_anybody() > context_.patience() / 2;
-  if (deaf || !is_seated) {
+  // So does one that was to give way, and may not have heard that it has.
+  const bool gives_way = ending.outcome == Outcome::kHalted && !link_judge_.sickness().empty();
+  if (deaf || gives_way || !is_seated) {
     ending.was_alone = is_seated || ending.outcome == Outcome::kFailed;
     if (pod_member_) pod_member_->close(ending);
     if (!pod_member_) ending.remains = Remains::kUnseen;
@@ -618,6 +649,7 @@ void Machine::Parts::leave(std::optional<Ending> ending) {
   if (pod_member_) pod_member_->stop_workers();
   const auto once_printed =
       pod_member_ && ending ? pod_member_->record_once_printed() : std::nullopt;
+  if (context_.sickness.empty()) context_.sickness = link_judge_.sickness();
   context_.emit(
       effect::Exit{std::move(ending), once_printed,
                    context_.sickness.empty() ? context_.disk_failure : context_.sickness});

@@ -35,12 +35,13 @@ void tell_of_void_lines(Context& context) {
 
 }  // namespace
 
-PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier, Pod pod,
-                     const std::vector<SaveFile>& files)
+PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier,
+                     const LinkJudge& link_judge, Pod pod, const std::vector<SaveFile>& files)
     : context_(context),
       disk_recorder_(disk_recorder),
       pod_(pod),
       copier_(copier),
+      link_judge_(link_judge),
       image_store_(context, copier_, pod, files) {
   orders_.standing.base = context.directory.origin(pod);
   orders_.limits.resize(context.settings.shape.depth());
@@ -347,6 +348,12 @@ void PodMember::note_store_answered() {
   term_->view_changer.note_answer();
 }
 
+bool PodMember::is_empty_handed() const {
+  return std::ranges::none_of(workers_by_seat_,
+                              [](const auto& entry) { return entry.second.is_started(); }) &&
+         image_store_.holdings(orders_.standing.base).empty();
+}
+
 bool PodMember::directs() const {
   return job_leader_ && term_->has_orders && context_.now >= context_.dazed_until;
 }
@@ -450,12 +457,13 @@ void PodMember::think() {
                    context_.now > failure_->since + kLongestWaitForLastLines)) {
     context_.conclude_failed(failure_->said);
   }
-  if ((orders_.standing.all_running || is_idle) && term_->has_orders)
+  if ((orders_.standing.all_running || is_idle) && term_->has_orders && !has_given_way())
     publication_store_.keep_mirrored();
   copier_.sweep();
   seat_lease_.think(view());
   hang_watch_.think(orders_);
   report();
+  doubt_the_overdue();
   if (term_->leader) lead();
   change_view_if_needed();
   term_->view_changer.follow_up();
@@ -486,6 +494,10 @@ void PodMember::report() {
               .copied = orders_.standing.copied,
               .committed = context_.decisions.committed,
               .is_newcomer = is_newcomer_};
+  if (has_given_way()) {
+    std::erase_if(standing.images,
+                  [&](const Holding& held) { return ordinal(held.save) > ordinal(standing.base); });
+  }
   standing.has_changed_files = term_->had_changed_files;
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
@@ -572,6 +584,11 @@ void PodMember::change_view_if_needed() {
     return;
   }
   if (!term_->lapse.empty()) return view_changer.propose({.fault = term_->lapse}, base);
+  if (const std::optional<Change> remedy = link_judge_.remedy(pod_)) {
+    view_changer.scout(kHeartbeat);
+    if (view_changer.domains_after(*remedy) >= context_.copies_needed())
+      return view_changer.propose(*remedy, base);
+  }
   if (term_->needs_all_to_replay) return view_changer.propose({}, base);
   if (!term_->leader) return;
   const Orders::Standing& pod = orders_.standing;
@@ -579,6 +596,19 @@ void PodMember::change_view_if_needed() {
   if (term_->leader->needs_another_start() || (may_lack_logs && observations_.has_lost_a_source()))
     return view_changer.propose({}, base);
   term_->rank_mover->think(base, printer_.is_idle());
+}
+
+// A machine that large frames cannot reach may not know of its seat, and still answer every call.
+void PodMember::doubt_the_overdue() {
+  if (term_->has_orders ||
+      context_.now - term_->began < kShortestStall + wake_time(context_.settings))
+    return;
+  Waits& waits = context_.post.waits();
+  if (!term_->orders_sent_at && !term_->leader) waits.doubt(view().seats.front().id);
+  for (const Member& member : view().seats) {
+    if (term_->leader && !term_->leader->reports().reports().contains(member.id))
+      waits.doubt(member.id);
+  }
 }
 
 Position PodMember::position() const {

@@ -7,6 +7,7 @@
 #include "protocol/lifecycle/disk_recorder.hpp"
 #include "protocol/membership/failure_detector.hpp"
 #include "protocol/membership/hang_watch.hpp"
+#include "protocol/membership/link_judge.hpp"
 #include "protocol/membership/rank_mover.hpp"
 #include "protocol/membership/seat_lease.hpp"
 #include "protocol/membership/view_changer.hpp"
@@ -23,8 +24,8 @@ namespace polder {
 
 class PodMember {
  public:
-  PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier, Pod pod,
-            const std::vector<SaveFile>& files);
+  PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier,
+            const LinkJudge& link_judge, Pod pod, const std::vector<SaveFile>& files);
 
   void note_new_view(Pod pod);
   void receive(Letter letter);
@@ -45,6 +46,7 @@ class PodMember {
   bool is_at_ease() const;
 
   bool is_leaving() const { return !includes(view().seats, context_.self.id); }
+  bool is_empty_handed() const;            // as a spare is that has yet to get its seat's save
   const Orders::Standing* orders() const;  // null before the first of this view
   Duration since_last_orders() const { return context_.now - term_->ordered; }
   void stop_workers();
@@ -66,11 +68,12 @@ class PodMember {
   // What lasts for one view only.
   struct Term {
     Term(Context& context, Pod pod)
-        : failure_detector(context, pod), view_changer(context, pod), ordered(context.now) {}
+        : failure_detector(context, pod), view_changer(context, pod), began(context.now) {}
 
     FailureDetector failure_detector;
     ViewChanger view_changer;
-    Time ordered;  // last, or else when the view began
+    Time began;
+    Time ordered = began;  // last, or else when the view began
     std::optional<Duration> orders_sent_at;
     std::optional<PodLeader> leader;
     std::optional<RankMover> rank_mover;  // with the leader
@@ -99,6 +102,8 @@ class PodMember {
   void hold(Rank rank, from_worker::Fail failure);
   void obey(Orders orders);
   void pass_on(const Contact& from, RoundMessage message);
+  // It then hands out only what the pod cannot do without, since its frames may not arrive.
+  bool has_given_way() const { return is_leaving() && !link_judge_.sickness().empty(); }
   bool directs() const;
   bool sees_a_fault() const;
   bool is_running(Rank rank) const;
@@ -111,6 +116,7 @@ class PodMember {
   Position root_position() const;
   void print_lines();
   void report();
+  void doubt_the_overdue();
   void lead();
   void change_view_if_needed();
   DiskRecord record() const;
@@ -121,6 +127,7 @@ class PodMember {
   DiskRecorder& disk_recorder_;
   Pod pod_;
   Copier& copier_;
+  const LinkJudge& link_judge_;
   PublicationStore publication_store_{context_, copier_};
   LogSpiller log_spiller_{context_};
   Reads reads_{context_};

@@ -111,12 +111,48 @@ def expect_a_halt_that_names(culprit, agents):
     assert any(culprit in result.stderr.splitlines()[-1] for result in results)
 
 
-def test_a_link_that_loses_large_packets_halts_the_job(make_cluster, network):
+def test_a_link_that_loses_large_packets_halts_an_unprotected_job(make_cluster, network):
+    cluster = make_cluster("--protect off --cut-off-after 5", "--burst-cells", 1 << 14)
+    agents = cluster.start(cluster.hosts)
+    agents[0].wait_for_superstep(10)
+    network.drop(cluster.pods[1], cluster.hosts[1:2], "meta length > 1400")
+    expect_a_halt_that_names(cluster.hosts[1].address, agents)
+
+
+def wait_until_it_has_given_way(host, onlooker):
+    def goes_on_without_it(status):
+        seated = [machine["id"] for machine in status["machines"] if machine["pod"] is not None]
+        return len(seated) == 6 and host.address not in seated and sum(rollbacks(status)) > 0
+
+    status = onlooker.wait_for(goes_on_without_it, "the spare to take its seat")
+    onlooker.wait_for_superstep(status["superstep"] + 10)
+
+
+@pytest.mark.parametrize("bad", [0, 1, 3, 5])
+def test_a_host_that_large_packets_miss_gives_way(make_cluster, network, bad):
     cluster = make_cluster("--save-every job=10 --cut-off-after 5", "--burst-cells", 1 << 14)
     agents = cluster.start(cluster.hosts)
     wait_until_saved(agents)
-    network.drop(cluster.pods[1], cluster.hosts[1:2], "meta length > 1400")
-    expect_a_halt_that_names(cluster.hosts[1].address, agents)
+    spare = network.add_hosts(1)
+    agents += cluster.start(spare)
+    agents[-1].wait_for(lambda status: status["state"] == "running")
+    network.drop(cluster.hosts + spare, [cluster.hosts[bad]], "meta length > 1400")
+    agents.pop(bad)
+    wait_until_it_has_given_way(cluster.hosts[bad], agents[0])
+    cluster.finish(agents, printer_lost=bad == 0)
+
+
+@pytest.mark.parametrize("stays, goes", [(0, 2), (3, 4), (4, 5), (0, 3), (1, 5)])
+def test_of_two_hosts_with_a_dead_link_one_gives_way(make_cluster, network, stays, goes):
+    cluster = make_cluster("--save-every job=10 --cut-off-after 5", "--burst-cells", 1 << 14)
+    agents = cluster.start(cluster.hosts)
+    wait_until_saved(agents)
+    agents += cluster.start(network.add_hosts(1))
+    agents[-1].wait_for(lambda status: status["state"] == "running")
+    network.cut([cluster.hosts[stays]], [cluster.hosts[goes]])
+    agents.pop(goes)
+    wait_until_it_has_given_way(cluster.hosts[goes], agents[0])
+    cluster.finish(agents)
 
 
 def test_a_new_input_that_cannot_reach_the_store_halts_the_job(make_cluster, network, tmp_path):

@@ -19,5 +19,15 @@ TEST(Schedules, KeepThePromisesOverSlowAndBrokenLinks) {
   EXPECT_GT(score.coverage["fault: broken link"], 50);
 }
 
+// Within the promise, a halt fails the schedule.
+TEST(Schedules, GoOnThroughAPartialCut) {
+  const Seeds seeds{.count = 200, .processes = std::thread::hardware_concurrency()};
+  Score score = try_seeds(seeds, [](std::uint64_t seed) {
+    return run_schedule(seed, Verbosity::kSilent, Plant::kNone, {FaultKind::kPartialCut});
+  });
+  EXPECT_EQ(score.passed, seeds.count);
+  EXPECT_GT(score.coverage["one end of a broken link gave way"], 40);
+}
+
 }  // namespace
 }  // namespace polder::sim

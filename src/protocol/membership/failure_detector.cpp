@@ -23,6 +23,35 @@ constexpr std::size_t kWitnessesFromEachPod = 2;
 
 }  // namespace
 
+// The first few of this pod and the next may be lost along with the suspect. So those that do not
+// answer are not counted, and one lies outside the suspect's domain.
+std::vector<Member> witnesses(const Context& context, Pod pod, const Member& suspect) {
+  const Settings& settings = context.settings;
+  const auto answers = [&](const Member& member) {
+    return context.post.unanswered(member.id) < std::max(settings.dead_after, wake_time(settings));
+  };
+  const auto is_apart = [&](const Member& member) { return member.domain != suspect.domain; };
+  std::vector<Member> chosen;
+  const auto add_from = [&](const std::vector<Member>& members, std::size_t most, auto suits) {
+    for (const Member& member : members) {
+      if (most == 0) return;
+      if (member.id == suspect.id || member.id == context.self.id || !suits(member) ||
+          context.post.is_gone(member.id) || includes(chosen, member.id)) {
+        continue;
+      }
+      chosen.push_back(member);
+      if (answers(member)) --most;
+    }
+  };
+  const auto anybody = [](const Member&) { return true; };
+  const std::vector<Member> machines = machines_by_office(context.roster->view(pod));
+  const std::vector<Member>& next = context.roster->view(context.roster->next(pod)).seats;
+  add_from(machines, kWitnessesFromEachPod, anybody);
+  add_from(next, kWitnessesFromEachPod, anybody);
+  if (std::ranges::none_of(chosen, is_apart)) add_from(machines, 1, is_apart);
+  return chosen;
+}
+
 FailureDetector::FailureDetector(Context& context, Pod pod)
     : context_(context),
       pod_(pod),
@@ -94,37 +123,9 @@ std::vector<Member> FailureDetector::suspects() const {
   return suspects;
 }
 
-// The first few of this pod and the next may be lost along with the suspect. So those that do not
-// answer are not counted, and one lies outside the suspect's domain.
-std::vector<Member> FailureDetector::witnesses(const Member& suspect) const {
-  const Settings& settings = context_.settings;
-  const auto answers = [&](const Member& member) {
-    return context_.post.unanswered(member.id) < std::max(settings.dead_after, wake_time(settings));
-  };
-  const auto is_apart = [&](const Member& member) { return member.domain != suspect.domain; };
-  std::vector<Member> chosen;
-  const auto add_from = [&](const std::vector<Member>& members, std::size_t most, auto suits) {
-    for (const Member& member : members) {
-      if (most == 0) return;
-      if (member.id == suspect.id || member.id == context_.self.id || !suits(member) ||
-          context_.post.is_gone(member.id) || includes(chosen, member.id)) {
-        continue;
-      }
-      chosen.push_back(member);
-      if (answers(member)) --most;
-    }
-  };
-  const auto anybody = [](const Member&) { return true; };
-  const std::vector<Member>& next = context_.roster->view(context_.roster->next(pod_)).seats;
-  add_from(machines_, kWitnessesFromEachPod, anybody);
-  add_from(next, kWitnessesFromEachPod, anybody);
-  if (std::ranges::none_of(chosen, is_apart)) add_from(machines_, 1, is_apart);
-  return chosen;
-}
-
 bool FailureDetector::convicts(const Member& suspect) {
   Case& trial = cases_[suspect.id];
-  const std::vector<Member> asked = witnesses(suspect);
+  const std::vector<Member> asked = witnesses(context_, pod_, suspect);
   if (trial.probing.allows(context_.now, kHeartbeat)) {
     context_.post.ask(suspect, Pulse{});
     for (const Member& witness : asked) context_.post.ask(witness, Probe{suspect});

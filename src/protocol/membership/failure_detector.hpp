@@ -12,6 +12,9 @@ namespace polder {
 // The machines after the leader, in the order of machines_by_office.
 inline constexpr std::size_t kDeputies = 2;
 
+// Whom a member of that pod asks about a suspect.
+std::vector<Member> witnesses(const Context& context, Pod pod, const Member& suspect);
+
 // The accuser's side, for one view.
 class FailureDetector {
  public:
@@ -36,7 +39,6 @@ class FailureDetector {
   Duration silence(const Member& member) const;  // that counts against it
   bool is_suspect(const Member& member) const;
   void keep_links_awake();
-  std::vector<Member> witnesses(const Member& suspect) const;
   bool convicts(const Member& suspect);
 
   Context& context_;

@@ -2,6 +2,8 @@
 // is repeated, so one that is lost costs only time, and a new leader needs no handover.
 #pragma once
 
+#include <variant>
+
 #include "protocol/messages/records.hpp"
 
 namespace polder {
@@ -331,6 +333,45 @@ struct Probe {
 struct AlsoSilent {
   MachineId suspect{};
   POLDER_FIELDS(suspect)
+};
+
+// Tries a link with a frame of several full packets.
+struct Sounding {
+  bool is_echo = false;
+  std::string ballast;
+  POLDER_FIELDS(is_echo, ballast)
+};
+
+// What speaks for letting one end of a broken link go.
+struct Blame {
+  std::uint32_t broken_links = 0;  // that it has, or has lately had
+  bool is_empty_handed = false;
+
+  auto operator<=>(const Blame&) const = default;
+  POLDER_FIELDS(broken_links, is_empty_handed)
+};
+
+// Between the two ends of a broken link. A witness passes it on.
+struct Dispute {
+  Member from;
+  Member to;
+  bool is_answer = false;
+  Blame blame;  // the sender's
+  std::optional<MachineId> loser;
+  POLDER_FIELDS(from, to, is_answer, blame, loser)
+};
+
+// To the leader and deputies of the loser's pod.
+struct Ruling {
+  MachineId loser{};
+  MachineId winner{};
+  std::string reason;
+  POLDER_FIELDS(loser, winner, reason)
+};
+
+struct LinkWord {
+  std::variant<Sounding, Dispute, Ruling> body;
+  POLDER_FIELDS(body)
 };
 
 }  // namespace polder

@@ -43,7 +43,7 @@ struct Bundle {
 using LetterBody =
     std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
                  Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending,
-                 ObservationMessage, Bundle, Forewarning, ReadingImage, CauseMessage>;
+                 ObservationMessage, Bundle, Forewarning, ReadingImage, CauseMessage, LinkWord>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {

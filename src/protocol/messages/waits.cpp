@@ -8,8 +8,6 @@
 namespace polder {
 namespace {
 
-// Shorter ones are everyday delays.
-constexpr Duration kShortestStall = 1s;
 constexpr Duration kInflowLapses = 3 * kFlowNoticeGap;
 
 // A link that chokes on a frame is silent for seconds, until it is dialled again.
@@ -45,7 +43,7 @@ void Waits::repeat(const Endpoint& peer, const Wait& wait) {
 
 void Waits::note_inflow(const std::string& address) { inflows_[address] = now_; }
 
-void Waits::note_outflow(MachineId peer) {
+void Waits::forget(MachineId peer) {
   const auto first = waits_.lower_bound({peer, {}});
   waits_.erase(first, std::find_if(first, waits_.end(),
                                    [&](const auto& entry) { return entry.first.first != peer; }));
@@ -70,6 +68,13 @@ std::vector<Waits::Stall> Waits::stalls(Duration cut_off) {
       stalls.push_back({repeats.peer, key.second.kind, length});
   }
   return stalls;
+}
+
+std::vector<MachineId> Waits::doubted() {
+  std::erase_if(doubts_, [&](const auto& entry) { return now_ - entry.second > kLeastLapse; });
+  std::vector<MachineId> peers;
+  for (const auto& [peer, time] : doubts_) peers.push_back(peer);
+  return peers;
 }
 
 std::vector<MachineId> Waits::deaf_for(Duration span) const {

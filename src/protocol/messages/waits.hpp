@@ -12,6 +12,9 @@
 
 namespace polder {
 
+// Shorter ones are everyday delays.
+inline constexpr Duration kShortestStall = std::chrono::seconds(1);
+
 // Something that is ready at one end of a link, and wanted at the other. No wait for a worker is
 // one.
 struct Wait {
@@ -50,11 +53,16 @@ class Waits {
   // A wait that is not repeated lapses, so most need no settling.
   void repeat(const Endpoint& peer, const Wait& wait);
   void settle(MachineId peer, const Wait& wait) { waits_.erase({peer, wait}); }
+  void forget(MachineId peer);
+
+  // For a long wait of which the link is only one possible cause. It is sounded, and halts no job.
+  void doubt(MachineId peer) { doubts_[peer] = now_; }
+  std::vector<MachineId> doubted();
 
   // Bytes of large frames are getting through. Anything else may be queued behind them, so that is
   // progress for every wait on the link.
   void note_inflow(const std::string& address);
-  void note_outflow(MachineId peer);
+  void note_outflow(MachineId peer) { forget(peer); }
   bool has_inflow(const std::string& address) const;
 
   // The waits that have been repeated for a while without progress.
@@ -71,6 +79,7 @@ class Waits {
 
   const Time& now_;
   std::map<std::pair<MachineId, Wait>, Repeats> waits_;
+  std::map<MachineId, Time> doubts_;
   std::unordered_map<std::string, Time> inflows_;  // by address
 };
 

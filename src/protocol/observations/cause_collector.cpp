@@ -18,6 +18,10 @@ void CauseCollector::take(const cause::PollPods& poll) {
     cause::PollPods branch = poll;
     std::erase_if(branch.wants, [&](const auto& one) { return !is_in_branch(one.first, child); });
     send_cause(context_, context_.roster->leader(child), {std::move(branch)});
+    if (poll.is_overdue) context_.post.waits().doubt(context_.roster->leader(child).id);
+  }
+  for (const MachineId machine : silent_) {
+    if (poll.is_overdue) context_.post.waits().doubt(machine);
   }
   if (!poll.wants.contains(pod_)) return;
   if (poll.wants.at(pod_) == answered_at_length_) {

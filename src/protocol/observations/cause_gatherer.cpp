@@ -116,7 +116,7 @@ void CauseGatherer::poll() {
   halt_if_overdue(polling_, fmt::format("pod {}", index(*silent_.begin())));
   take_closed_part();  // one pod's output need not wait for a silent one
   polled_ = context_.now;
-  cause::PollPods poll;
+  cause::PollPods poll{.is_overdue = polling_.waited(context_.now) > kShortestStall};
   for (const Pod pod : context_.seating.pods()) poll.wants[pod] = want_of(pod);
   send_cause(context_, context_.self, {std::move(poll)});
 }
@@ -196,6 +196,7 @@ void CauseGatherer::ship(const Member& to, Holder& holder, const CauseExtent& ex
     holder.serial = ++serial_;
   }
   if (!holder.receipt.is_due(context_.now)) return;
+  if (holder.receipt.waited(context_.now) > kShortestStall) context_.post.waits().doubt(to.id);
   halt_if_overdue(holder.receipt, to.name);
   holder.asking.hold_until(context_.now + kHeartbeat);
   CauseLogPart part = next_part(log_.value(), holder.arrived, holder.shipped.value(),
@@ -238,7 +239,7 @@ void CauseGatherer::note_synced() {
   });
 }
 
-// Other rules find a machine that is silent, so this is for a link that drops large frames.
+// Other rules find a machine that is silent, or that can give way for a broken link.
 void CauseGatherer::halt_if_overdue(const Reminder& reminder, const std::string& who) {
   const Duration limit = 2 * context_.settings.cut_off;
   if (reminder.waited(context_.now) <= limit) return;

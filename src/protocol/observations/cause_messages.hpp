@@ -23,7 +23,8 @@ struct PollPods {
   };
 
   std::map<Pod, Want> wants;
-  POLDER_FIELDS(wants)
+  bool is_overdue = false;
+  POLDER_FIELDS(wants, is_overdue)
 };
 
 // The same from a leader to the machines of its view.

@@ -52,11 +52,13 @@ std::optional<Admission> prepare_worker(Rank rank, const Shape& shape, const Sta
     checked(::pwrite(file.get(), &page, sizeof page, 0), kWhat);
     path = fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
   }
+  const auto pipe = variables.find(write_notice::kPipeVariable);
   static std::uint32_t admitted = 0;
   variables[input_socket::kWorkerVariable] = std::to_string(++admitted);
   return Admission{admitted,
                    {rank, own.view.number, moment_in(page, shape)},
-                   std::make_shared<Descriptor>(std::move(file))};
+                   std::make_shared<Descriptor>(std::move(file)),
+                   pipe != variables.end() ? pipe->second : ""};
 }
 
 OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Handlers handlers)
@@ -117,9 +119,9 @@ void OrderKeeper::begin(const Plan& plan) {
 }
 
 void OrderKeeper::admit(const Admission& admission) {
-  const auto& [number, execution, page, files] = admission;
+  const auto& [number, execution, page, results_pipe, files] = admission;
   workers_.erase(std::exchange(numbers_[execution.rank], number));
-  workers_.try_emplace(number, context_, execution, std::move(*page), files,
+  workers_.try_emplace(number, context_, execution, std::move(*page), files, results_pipe,
                        shadows_ / std::to_string(number));
 }
 

@@ -18,6 +18,7 @@ struct Admission {
   std::uint32_t number = 0;
   Execution execution;
   std::shared_ptr<Descriptor> page;
+  std::string results_pipe;
   std::shared_ptr<SavedFilesQueue> files = std::make_shared<SavedFilesQueue>();
 };
 

@@ -14,8 +14,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Fewer if the file has fewer.
-std::string read_range(const std::string& file, std::uint64_t from, std::uint64_t to) {
+Digest digest_before(const std::string& file, std::uint64_t end) {
+  return digest_of(bytes_in(read_piece(file, end - std::min(end, kPageBytes), end)));
+}
+
+}  // namespace
+
+std::string read_piece(const std::string& file, std::uint64_t from, std::uint64_t to) {
   std::string bytes(std::min<std::uint64_t>(to - from, kMaxPieceBytes), '\0');
   std::ifstream stream(file, std::ios::binary);
   stream.seekg(static_cast<std::streamoff>(from)).read(bytes.data(), std::ssize(bytes));
@@ -23,12 +28,6 @@ std::string read_range(const std::string& file, std::uint64_t from, std::uint64_
   bytes.resize(stream.gcount());
   return bytes;
 }
-
-Digest digest_before(const std::string& file, std::uint64_t end) {
-  return digest_of(bytes_in(read_range(file, end - std::min(end, kPageBytes), end)));
-}
-
-}  // namespace
 
 void SavedFile::capture(const std::string& path, std::uint64_t most_bytes) {
   // A log's full pieces need not be read again.
@@ -40,7 +39,7 @@ void SavedFile::capture(const std::string& path, std::uint64_t most_bytes) {
   last_block = digest_before(path, size());
   bytes.resize(size() <= most_bytes ? (size() + kMaxPieceBytes - 1) / kMaxPieceBytes : 0);
   for (std::size_t at = kept; at < bytes.size(); ++at) {
-    const std::string piece = read_range(path, at * kMaxPieceBytes, size());
+    const std::string piece = read_piece(path, at * kMaxPieceBytes, size());
     if (piece.empty()) return bytes.clear();  // it may not be read
     if (bytes[at] && chars_in(bytes[at]->bytes()) == piece) continue;
     bytes[at] = to_blob(bytes_in(piece)).front();
@@ -54,7 +53,7 @@ bool SavedFile::is_beginning_of(const std::string& path) const {
   const std::optional<FileStamp> now = fresh_stamp_of(path);
   if (!now || !now->is_file() || now->size < size()) return false;
   for (std::size_t at = 0; at < bytes.size(); ++at) {
-    if (chars_in(bytes[at]->bytes()) != read_range(path, at * kMaxPieceBytes, size())) return false;
+    if (chars_in(bytes[at]->bytes()) != read_piece(path, at * kMaxPieceBytes, size())) return false;
   }
   return !last_block || digest_before(path, size()) == last_block;
 }
@@ -114,30 +113,6 @@ Chain SavedFilesQueue::at(Stretch stretch) {
   const auto later = spaces_.upper_bound(stretch);
   if (later == spaces_.begin()) return {};
   return spaces_.erase(spaces_.begin(), std::prev(later))->second;
-}
-
-std::uint64_t end_of_common_bytes(const std::string& one, const std::string& other,
-                                  std::uint64_t from, std::uint64_t to) {
-  while (from < to) {
-    const std::string ones = read_range(one, from, to);
-    const auto same = std::ranges::mismatch(ones, read_range(other, from, to)).in1 - ones.begin();
-    from += same;
-    if (same < std::ssize(ones) || same == 0) break;
-  }
-  return from;
-}
-
-void append_bytes(const std::string& source, std::uint64_t from, std::uint64_t to,
-                  const std::string& file, mode_t mode) {
-  const std::string what = "cannot write " + file;
-  const bool is_new = !stamp_of(file);
-  fs::create_directories(fs::path(file).parent_path());
-  Descriptor out(
-      checked(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), what));
-  if (is_new) ::fchmod(out.get(), mode & ALLPERMS);
-  for (std::string piece; !(piece = read_range(source, from, to)).empty(); from += piece.size())
-    write_all_at(out.get(), piece, 0, what);  // Linux appends at any offset
-  checked(::close(out.release()), what);
 }
 
 }  // namespace polder::changes

@@ -16,7 +16,7 @@ struct SavedFile {
   std::optional<Digest> last_block;  // none if only the notes tell of it
   Blob bytes;                        // all of them, or none
 
-  Stretch changed = 0;
+  Stretch changed = 0;      // 0 before the loops
   bool goes_on = false;     // it is a log, was edited or held open, or was renamed to or from such
   bool appends = false;     // so it is a log
   bool is_edited = false;   // by anything but appends, ever
@@ -57,12 +57,7 @@ class SavedFilesQueue {
   std::map<Stretch, Chain> spaces_;
 };
 
-// How many bytes are the same from `from` on, up to `to`, plus `from`. A missing file is empty.
-std::uint64_t end_of_common_bytes(const std::string& one, const std::string& other,
-                                  std::uint64_t from, std::uint64_t to);
-
-// Adds those bytes of the source to the end of the file, which it makes if need be.
-void append_bytes(const std::string& source, std::uint64_t from, std::uint64_t to,
-                  const std::string& file, mode_t mode);
+// The first of those bytes, up to a piece's size. Fewer if the file has fewer.
+std::string read_piece(const std::string& file, std::uint64_t from, std::uint64_t to);
 
 }  // namespace polder::changes

@@ -39,24 +39,28 @@ bool read_path(int file, Message& message) {
 }
 
 // As a reader too, so that the end of the agent raises no SIGPIPE.
-bool send(const Message& message) {
-  const int pipe = open_unheard(AT_FDCWD, std::getenv(kPipeVariable), O_RDWR);
+bool send(const Message& message, const char* path = std::getenv(kPipeVariable)) {
+  const int pipe = open_unheard(AT_FDCWD, path, O_RDWR);
   if (pipe < 0) return false;
   TEMP_FAILURE_RETRY(::write(pipe, &message, sizeof(Header) + message.header.path_bytes));
   ::close(pipe);
   return true;
 }
 
-void send_with_page(Message& message) {
-  const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDWR);
-  if (file < 0) return;
+void send_with_page(Message& message, int file, const char* pipe) {
   Page& page = message.header.page;
-  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message) &&
+  if (::pread(file, &page, sizeof page, 0) == sizeof page && send(message, pipe) &&
       message.header.kind != Header::Kind::kRemoval) {
     page.has_written = 1;
     ::syscall(SYS_pwrite64, file, &page.has_written, sizeof page.has_written,
               offsetof(Page, has_written));
   }
+}
+
+void send_with_page(Message& message) {
+  const int file = open_unheard(AT_FDCWD, std::getenv(kPageVariable), O_RDWR);
+  if (file < 0) return;
+  send_with_page(message, file, std::getenv(kPipeVariable));
   ::close(file);
 }
 
@@ -142,6 +146,15 @@ void tell_of_unheard_program() {
     tell_agent(Header::Kind::kRemoval, folder);
     ::close(folder);
   }
+}
+
+void tell_for_worker(const char* pipe, int page, const char* path) {
+  const bool is_there = ::access(path, F_OK) == 0;
+  Message message{.header = {.path_bytes = std::strlen(path),
+                             .kind = is_there ? Header::Kind::kWrite : Header::Kind::kRemoval}};
+  if (message.header.path_bytes >= message.path.size()) return;
+  std::memcpy(message.path.data(), path, message.header.path_bytes);
+  send_with_page(message, page, pipe);
 }
 
 void map_own_page() {

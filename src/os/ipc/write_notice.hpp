@@ -76,6 +76,9 @@ void tell_of_removal(int folder, const char* path);  // beforehand, so that no c
 // Before such a one is started, since it may remove any result.
 void tell_of_unheard_program();
 
+// For an agent that has written or removed a file in a worker's stead.
+void tell_for_worker(const char* pipe, int page, const char* path);
+
 // For a worker that has an agent. From then on `own_page` is null only if the agent is out of
 // sight.
 void map_own_page();

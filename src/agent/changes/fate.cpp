@@ -1,0 +1,39 @@
+#include "agent/changes/fate.hpp"
+
+namespace polder::changes {
+
+Fate fate_of(const SavedFile& saved, const Evidence& found, Use use) {
+  using enum Fate;
+  // A database keeps its own order, as the Judge does for ranks, unless this disk has never had it.
+  if (saved.is_shared || (saved.is_database && !found.is_log)) {
+    if (saved.is_shared ? !found.is_short || found.has_notes : !found.is_older) return kLeft;
+    return saved.is_whole() ? kPutBack : kLost;
+  }
+  if (found.has_foreign_bytes && !found.is_short) return kLeft;
+
+  const bool is_known = found.has_notes || found.is_same_file;
+  if (found.is_as_saved) return found.is_log || !is_known ? kAsSaved : kLeft;
+  const bool has_only_grown = found.begins_as_saved && !found.was_emptied && !found.was_overwritten;
+  const bool may_go_back = found.is_log || !is_known || !found.is_written_in_place;
+  if (has_only_grown && (may_go_back || (found.has_notes && found.fits_a_draft))) return kAhead;
+
+  // What has its name now is a later file.
+  const bool is_needed = saved.goes_on ? use != Use::kOverwrite : use == Use::kContinue;
+  if (found.was_emptied && saved.is_whole() && is_needed) return kPutBack;
+
+  if (!found.is_log && is_known) {
+    if (found.was_emptied) return kLeft;
+    const bool is_intact =
+        !found.is_short && !found.is_older && (found.is_same_file || found.was_changed);
+    if (is_intact && found.was_changed && !found.was_held && saved.is_whole() &&
+        use != Use::kOverwrite)
+      return found.can_others_be_ahead ? kEdited : kPutBack;
+    // Writes at fixed places bear a repeat, and other pods may be reading what is ahead.
+    if (is_intact && (found.was_changed || found.was_held || !found.has_notes || found.may_differ))
+      return kLeft;
+  }
+  if (found.has_saved_bytes) return kPutBack;
+  return found.was_emptied || (!found.is_log && !found.is_short) ? kLeft : kLost;
+}
+
+}  // namespace polder::changes

@@ -110,6 +110,12 @@ void Drafts::give_up(const std::string& name) {
   if (draft.appends) passed_on_[name] = size;
 }
 
+void Drafts::drop(const std::string& name) {
+  if (drafts_.erase(name) == 0) return;
+  shadows_.clear(name);
+  shadows_.retire(name);
+}
+
 void Drafts::go_on(const std::string& from, const std::string& to) {
   const bool appends = passed_on_.erase(from) > 0;
   if (from != to) shadows_.clear(to);

@@ -41,6 +41,7 @@ class Drafts {
   void begin(const std::string& name, Draft draft);  // in the shadow, which has its bytes
   void publish(const std::string& name);             // so that the file begins with the draft
   void give_up(const std::string& name);             // if there is one. The file then equals it
+  void drop(const std::string& name);                // as the file is about to be replaced
   void go_on(const std::string& from, const std::string& to);  // which the worker still holds
 
   // Before and after the worker opens anew each file of which it holds a shadow.

@@ -18,8 +18,11 @@ Fate fate_of(const SavedFile& saved, const Evidence& found, Use use) {
   if (has_only_grown && (may_go_back || (found.has_notes && found.fits_a_draft))) return kAhead;
 
   // What has its name now is a later file.
-  const bool is_needed = saved.goes_on ? use != Use::kOverwrite : use == Use::kContinue;
-  if (found.was_emptied && saved.is_whole() && is_needed) return kPutBack;
+  if (found.was_emptied && saved.is_whole()) {
+    if (saved.goes_on ? use != Use::kOverwrite : use == Use::kContinue) return kPutBack;
+    if (use == Use::kRead && saved.size() > 0 && !found.is_log)
+      return found.can_others_be_ahead ? kEdited : kPutBack;
+  }
 
   if (!found.is_log && is_known) {
     if (found.was_emptied) return kLeft;

@@ -149,7 +149,8 @@ void OwnFiles::visit(const std::string& name, Use use) {
   if (is_idle && use == Use::kOverwrite) {
     pending_.erase(name);
     decided_.insert(name);
-  } else if (!is_idle || use == Use::kContinue || (notes_on(name).empty() && !stamp_of(name))) {
+  } else if (!is_idle || use == Use::kContinue || (use == Use::kRead && last_change_of(name)) ||
+             (notes_on(name).empty() && !stamp_of(name))) {
     take_over(name, use);
   }
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A rename was taken back only if its old name had been used once.
 
-**Fix.** For a log that one rank appends to, the first rename after the save is taken back, if its new name was used once. That rank does it before its first change.
+**Attempt.** The first rename after the save was taken back, if its new name was used once. Rows between the save and the rename came twice, and those under a name that is used again were lost.
 
-**Cost.** None. Still open: its rows between the save and the rename come twice. And rows are lost with a new name that is used again, where the notes cannot tell which rename came first, and a log of several ranks.
+**Fix.** The log and its earlier parts are [part of the rank's state](../own-files.md), or their absence is. One that is too large for a save is found under its later name, by its last block.
 
-**Test.** `test_a_rotated_log_keeps_its_saved_rows` in `tests/faults/test_resumed_files.py`. The one after it is expected to fail.
+**Test.** `test_a_rotated_log_keeps_its_saved_rows` and the one after it in `tests/faults/test_resumed_files.py`.

@@ -6,9 +6,8 @@
 
 **Cause.** A stream whose file was shorter than its saved place was not moved at all.
 
-**Fix.** A restart on the save's host fails by name if the file has shrunk, and no note explains that. Elsewhere the stream goes on at the file's end.
-Another host may have an older file on a disk of its own, and a missing file may be a log that was deleted on purpose. Both still go on without the saved rows.
+**Fix.** A file of one rank [comes back from the save](../own-files.md). A restart fails by name if a larger or a shared one has shrunk, and no note explains that.
 
 **Cost.** None.
 
-**Test.** `test_a_resume_names_a_file_that_has_lost_saved_rows`.
+**Test.** `test_a_resume_names_a_large_file_that_has_lost_saved_rows`.

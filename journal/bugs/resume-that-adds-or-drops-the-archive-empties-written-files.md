@@ -8,6 +8,8 @@
 
 **Fix.** A resume goes on with the notes where they are. Under `--local`, where every machine sees all notes, a way back that would empty a file with no note fails the job first. So it does on any hosts in a resume that accepts a change. That covers a job of 0.4.0, which kept no notes and lost its rows in the same way. A first version let every run pass that accepts a change, and so missed it. The second refused a file from `mkstemp`, which independent testing found. So the file must be older than the worker.
 
-**Cost.** An upgraded job that writes a file before its loops is refused until that file is moved away. Still open: missing notes go unnoticed on several hosts, where a new host rightly has none.
+On any hosts, the way back now leaves alone each file that [the rank's save lists](../own-files.md).
+
+**Cost.** An upgraded job that writes a file before its loops is refused until that file is moved away. On several hosts a new one rightly has no notes. So if they are deleted there, a way back that clears a folder still removes other ranks' frames.
 
 **Test.** `tests/faults/test_resumed_files.py`.

@@ -6,7 +6,8 @@
 
 **Cause.** Only closed appends to a log of several pods were known as made. Nothing told how much an open stream had written, and Fortran's appends by a seek counted as edits.
 
-**Fix.** The agent keeps a tally of what each rank appends, and notes it with its place at each write. A replay leaves out a write if the file's end holds the same bytes from this rank, at the same tally.
+**Fix.** A rank's log is now [part of its state](../own-files.md). What follows is the first fix, which that has replaced but for closed appends to shared logs.
+The agent kept a tally of what each rank appends, and noted it with its place at each write. A replay left out a write if the file's end held the same bytes from this rank, at the same tally.
 A closed append goes to a shadow, which for a rank's own log is the file as it was. An opening that only wrote at the file's end counts as an append.
 
 | rejected | why |
@@ -18,4 +19,4 @@ A closed append goes to a shadow, which for a rank's own log is the file as it w
 
 **Cost.** Each `write` to a file that is open to append waits for the agent and its note. A replay copies a rank's own log once, if it has up to 64 MiB or is opened to read too.
 
-**Test.** The habits from `logs_alone` to `holds_logs_of_c` in `tests/faults/file_habits.py`. [Some appends are still doubled](replay-doubles-appends-that-nobody-hears.md).
+**Test.** The habits from `logs_alone` to `holds_logs_of_c` in `tests/faults/file_habits.py`. [Some appends were still doubled](replay-doubles-appends-that-nobody-hears.md).

@@ -277,6 +277,7 @@ void bind_zarr(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   polder::core::read_kinds = polder::core::kAllReadKinds;
   polder::core::flush_before_saves(flush_files);
+  polder::core::look_for_libraries_by(find_libraries);
   report_code_files();
   py::register_exception<UsageError>(module, "Error", PyExc_RuntimeError);
   py::class_<Worker> worker(module, "Worker");

@@ -6,6 +6,9 @@
 namespace polder::python {
 
 // For core::flush_before_saves.
-core::FlushedFiles flush_files(const std::set<int>& descriptors);
+std::set<int> flush_files(const std::set<int>& descriptors);
+
+// For core::look_for_libraries_by.
+core::Libraries find_libraries();
 
 }  // namespace polder::python

@@ -24,8 +24,9 @@ struct AgentOptions {
   // directory, and over ssh or Slurm it is this machine's.
   std::optional<std::filesystem::path> job_directory;
   unsigned resume_attempts = 0;
-  std::filesystem::path archive;   // empty for none
-  bool is_resume_attempt = false;  // so no user has just started it
+  std::filesystem::path archive;         // empty for none
+  std::vector<std::string> unprotected;  // as for is_unprotected()
+  bool is_resume_attempt = false;        // so no user has just started it
   // These two are only hints, from a list of all hosts. See store::block_of.
   std::optional<std::size_t> host_number;
   std::vector<std::string> block;  // its first machines are enough

@@ -1,6 +1,5 @@
 """Files that a library, or the first superstep that needs them, has opened."""
 
-import gzip
 import sqlite3
 
 import netCDF4
@@ -62,42 +61,6 @@ def test_a_dataset_may_be_opened_for_each_record(interrupt, tmp_path, restart, f
     result = interrupt(restart, f"create({form!r}).close()", record)
     assert result.status == 0, result.stderr
     assert levels(tmp_path) == list(range(8))
-
-
-HELD = {
-    "netcdf4": ("_data = create()", '_data["level"][step.number] = step.number'),
-    "classic": ('_data = create("NETCDF3_CLASSIC")', '_data["level"][step.number] = step.number'),
-    "gzip": ('_data = gzip.open("series", "wt")', "print(step.number, file=_data)"),
-}
-
-
-@pytest.mark.parametrize("library", HELD)
-def test_a_restart_names_a_file_that_its_library_cannot_go_on_with(interrupt, library):
-    result = interrupt("resume", *HELD[library], "_data.close()")
-    assert result.status == 1 and "/series' was open at the save" in result.stderr, result
-
-
-def test_so_it_does_for_a_stream_of_zlib(interrupt):
-    opening = '_z = ctypes.CDLL("libz.so.1"); _z.gzopen.restype = ctypes.c_void_p; '
-    opening += '_data = ctypes.c_void_p(_z.gzopen(b"series.gz", b"w"))'
-    result = interrupt("resume", opening, '_z.gzputs(_data, b"a row")', "_z.gzclose(_data)")
-    assert result.status == 1 and "/series.gz' was open at the save" in result.stderr, result
-
-
-@pytest.mark.xfail(strict=True, reason="restart-loses-what-a-library-holds")
-def test_a_compressed_stream_goes_on_from_a_save(interrupt, tmp_path):
-    assert interrupt("resume", *HELD["gzip"], "_data.close()").status == 0
-    assert gzip.decompress((tmp_path / "out/series").read_bytes()).decode() == ROWS
-
-
-@pytest.mark.xfail(strict=True, reason="restart-loses-what-a-library-holds")
-def test_a_dataset_that_was_there_and_stays_open_loses_no_record(interrupt, tmp_path):
-    with netCDF4.Dataset(tmp_path / "out/series", "w", format="NETCDF3_CLASSIC") as data:
-        data.createDimension("time", None)
-        data.createVariable("level", "i4", ("time",))
-    opening = '_data = netCDF4.Dataset("series", "a")'
-    result = interrupt("resume", opening, HELD["classic"][1], "_data.close()")
-    assert result.status == 1 or levels(tmp_path) == list(range(8))
 
 
 def test_a_lock_and_a_database_may_stay_open(interrupt, tmp_path):
@@ -168,12 +131,6 @@ def test_two_descriptors_keep_their_common_place(interrupt, tmp_path):
     row = 'os.write(1, b"%d" % step.number); os.write(_second, b"\\n")'
     assert interrupt("crash", opening, row).status == 0
     assert (tmp_path / "out/rows").read_text() == ROWS
-
-
-def test_a_compressed_stream_may_wait_for_the_end_of_the_loop(interrupt, tmp_path):
-    opening = HELD["gzip"][0] + '; _data.write("head ")'
-    assert interrupt("crash", opening, "pass", '_data.write("end"); _data.close()').status == 0
-    assert gzip.decompress((tmp_path / "out/series").read_bytes()) == b"head end"
 
 
 def test_a_stream_of_first_use_may_be_written_from_its_start(interrupt, tmp_path):

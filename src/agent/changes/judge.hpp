@@ -28,6 +28,8 @@ struct Run {
   bool accepts_incomplete_save = false;
   bool resumes_a_halt = false;  // as in Plan
   bool sees_all_files = false;  // of the earlier runs, on every machine
+  bool is_protected = true;
+  std::vector<std::string> unprotected;  // as for is_unprotected()
 };
 
 // A worker's process, and how far it has come.

@@ -95,6 +95,8 @@ std::optional<Time> OrderKeeper::last_standstill() {
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;
   context_.run.job = index(plan.job);
+  context_.run.is_protected = options_.settings.protect;
+  context_.run.unprotected = options_.unprotected;
   context_.run.origins.clear();
   for (const Save& origin : plan.origins)
     context_.run.origins.push_back(moment_in(page_at(origin.position), context_.run.shape));

@@ -10,6 +10,7 @@
 
 #include "model/environment.hpp"
 #include "model/errors.hpp"
+#include "model/unprotected.hpp"
 
 namespace polder {
 namespace {
@@ -45,6 +46,9 @@ Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& optio
       on_ring_(std::move(on_ring)),
       out_of_memory_kills_(out_of_memory_kills()) {
   if (options.settings.accept_incomplete_save) environment_[kAcceptOldSaveVariable] = "1";
+  for (const std::string& glob : options.unprotected)
+    environment_[kUnprotectedVariable] += glob + '\n';
+  if (!options.settings.protect) environment_[kUnprotectedVariable] = "*";
   // Saved objects, such as Python's paths, may cache the hash of a text.
   if (const char* seed = std::getenv("PYTHONHASHSEED"); seed == nullptr || *seed == '\0')
     environment_.try_emplace("PYTHONHASHSEED", "0");

@@ -137,6 +137,7 @@ void LocalRun::start(LocalMachine& machine) {
                                    fmt::format("--port={}", machine.ports.first())};
   if (!founders_.empty()) command.push_back(fmt::format("--join={}", fmt::join(founders_, ",")));
   if (!options_.archive.empty()) command.push_back("--archive=" + options_.archive.string());
+  for (const std::string& glob : options_.unprotected) command.push_back("--unprotected=" + glob);
   if (machine.standby) command.emplace_back("--standby");
   if (first_loss_) {  // the founders may be gone by now
     std::vector<std::string> hints;

@@ -43,6 +43,11 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--protect", options.protect, "off: no saves or logs, so any crash ends the job")
       ->type_name("on|off")
       ->check(CLI::IsMember({"on", "off"}).description(""));
+  // It gets a job past the refusal of a file that no restart can go on with. It is off because such
+  // a file may then lose or repeat bytes. Use it for scratch (journal/refusing-in-calm-runs.md).
+  app.add_option("--unprotected", options.unprotected, "Files that are no results, as in '*.log'")
+      ->type_name("GLOB")
+      ->allow_extra_args(false);
   app.add_option("--replace-slow", options.replace_slow,
                  "off: no spare takes a slow machine's ranks")
       ->type_name("on|off")
@@ -369,7 +374,8 @@ AgentOptions agent_options_of(const RunOptions& options) {
                      options.directory,
                      options.job_directory,
                      options.resume_attempts,
-                     options.archive};
+                     options.archive,
+                     options.unprotected};
   place_among_hosts(agent, options);
   return agent;
 }

@@ -42,6 +42,7 @@ struct RunOptions {
   bool is_relaunched = false;  // this agent, by its launcher, if the job halts
   std::filesystem::path directory;
   std::filesystem::path archive;
+  std::vector<std::string> unprotected;
 
   // Machines on this host.
   unsigned local = 0;

@@ -147,6 +147,7 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
     add("--address=" + host.name);
   }
   if (!options_.archive.empty()) add("--archive=" + options_.archive.string());
+  for (const std::string& glob : options_.unprotected) add("--unprotected=" + glob);
   if (standby) add("--standby");
   return assignment;
 }

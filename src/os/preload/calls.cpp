@@ -138,8 +138,8 @@ int descriptor_of(int descriptor) { return descriptor; }
 int descriptor_of(FILE* stream) { return stream != nullptr ? ::fileno(stream) : -1; }
 
 // A file that is replaced between the agent's check and the opening is checked again.
-auto open_checked(Act act, int folder, const char* path, int flags, const auto& open,
-                  const auto& undo) {
+auto open_checked(Act act, int folder, const char* path, int flags, const void* caller,
+                  const auto& open, const auto& undo) {
   for (int tries = kMostTries;; --tries) {
     const ino_t before = reads(act) ? inode_of(folder, path, 0) : 0;
     const Redirected file(act, folder, path, flags);
@@ -155,7 +155,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
     note_opening(descriptor, flags);
     order_writes(descriptor, flags);
-    note_if_begun(descriptor, flags);  // before a shadow takes on its file's identity
+    note_opener(descriptor, flags, caller);
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
       polder::write_notice::tell_of_open_file(descriptor);
@@ -163,11 +163,13 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
   }
 }
 
-int open_at(int folder, const char* path, int flags, mode_t mode) {
+// As a part of its caller, it sees the same return address.
+[[gnu::always_inline]] inline int open_at(int folder, const char* path, int flags, mode_t mode) {
   const auto open = [&](const Redirected& file) {
     return POLDER_NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
   };
-  return open_checked(act_of(flags), folder, path, flags, open, ::close);
+  return open_checked(act_of(flags), folder, path, flags, __builtin_return_address(0), open,
+                      ::close);
 }
 
 // At once, so that a library has next to no time to change between its loading and its check.
@@ -211,14 +213,16 @@ int __openat_2(int folder, const char* path, int flags) { return open_at(folder,
 
 FILE* fopen(const char* path, const char* mode) {
   const auto open = [&](const Redirected& file) { return POLDER_NEXT(fopen)(file.path(), mode); };
-  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, std::fclose);
+  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), __builtin_return_address(0),
+                      open, std::fclose);
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
   const auto open = [&](const Redirected& file) {
     return POLDER_NEXT(freopen)(file.path(), mode, stream);
   };
-  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, [](FILE*) {});
+  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), __builtin_return_address(0),
+                      open, [](FILE*) {});
 }
 
 DIR* opendir(const char* path) { return POLDER_NEXT(opendir)(Redirected(Act::kList, path).path()); }
@@ -404,15 +408,20 @@ int chdir(const char* path) noexcept {
 }
 
 // The C library draws the name, and then misses a folder of which a replay has only a shadow.
-int mkostemps(char* pattern, int suffix_bytes, int flags) {
+[[gnu::always_inline]] static inline int open_temporary(char* pattern, int suffix_bytes,
+                                                        int flags) {
   const int file = POLDER_NEXT(mkostemps)(pattern, suffix_bytes, flags);
+  if (file >= 0) note_opener(file, O_RDWR, __builtin_return_address(0));
   if (file >= 0 || errno != ENOENT) return file;
   return open_at(AT_FDCWD, pattern, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
 }
 
-int mkostemp(char* pattern, int flags) { return mkostemps(pattern, 0, flags); }
-int mkstemps(char* pattern, int suffix_bytes) { return mkostemps(pattern, suffix_bytes, 0); }
-int mkstemp(char* pattern) { return mkostemps(pattern, 0, 0); }
+int mkostemps(char* pattern, int suffix, int flags) {
+  return open_temporary(pattern, suffix, flags);
+}
+int mkostemp(char* pattern, int flags) { return open_temporary(pattern, 0, flags); }
+int mkstemps(char* pattern, int suffix_bytes) { return open_temporary(pattern, suffix_bytes, 0); }
+int mkstemp(char* pattern) { return open_temporary(pattern, 0, 0); }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   const Redirected made(Act::kMake, folder, path, kMakes);

@@ -1,5 +1,5 @@
 // The preloaded library's side of a WriteGuard, which keeps a repeated superstep from changing
-// files.
+// files, and of what a worker asks about the files that it has opened.
 #pragma once
 
 #include "os/ipc/write_guard.hpp"
@@ -16,6 +16,7 @@ bool refuses_child();  // and then sets errno
 // A superstep that runs again finds its own work done, so that error is no failure.
 int unless_done_before(int result, int error_if_so);
 
-void note_if_begun(int descriptor, int flags);  // after each opening: see has_begun
+// After each opening: see has_begun and opener_of.
+void note_opener(int descriptor, int flags, const void* code);
 
 }  // namespace polder::preload

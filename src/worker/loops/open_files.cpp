@@ -6,13 +6,13 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 #include <thread>
 
 #include "os/ipc/input_socket.hpp"
 #include "polder/binding.hpp"
 #include "worker/loops/file_buffers.hpp"
+#include "worker/loops/library_files.hpp"
 
 // glibc exports its list of streams, but has no header for it.
 extern "C" {
@@ -78,27 +78,6 @@ std::optional<Unit> unit_of(int descriptor) {
              : unit;
 }
 
-// Opening the file anew to read its head would end the program's locks on it. zlib writes only
-// once its buffer is full.
-std::optional<Library> library_of(int descriptor, bool is_bare) {
-  const std::string file = file_of(descriptor);
-  const std::string name = fs::path(file).filename().string() + '.';
-  if (file.find("/.draft-") != file.npos) return std::nullopt;  // a replay writes it anew
-  std::array<char, 4> bytes{};
-  const ssize_t count = ::pread(descriptor, bytes.data(), bytes.size(), 0);
-  const std::string_view head(bytes.data(), std::max<ssize_t>(count, 0));
-  if (head == "PK\3\4") return Library{.packs = true};
-  if (!is_bare) return std::nullopt;
-  const auto is_in_name = [&](const char* end) { return name.find(end) != name.npos; };
-  if (head.empty() && name.find(".lock.") == name.npos &&
-      std::ranges::any_of(std::array{".gz.", ".tgz."}, is_in_name))
-    return Library{.packs = true};
-  const auto is_head = [&](const char* mark) { return head == mark; };
-  if (std::ranges::any_of(std::array{"\211HDF", "CDF\1", "CDF\2", "CDF\5"}, is_head))
-    return Library();
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::string path_of(int descriptor) { return "/proc/self/fd/" + std::to_string(descriptor); }
@@ -114,6 +93,11 @@ std::string file_of(int descriptor) {
   return fs::read_symlink(path_of(descriptor), closed);
 }
 
+std::string name_of(int descriptor) {
+  const std::string file = file_of(descriptor);
+  return file_of_shadow(file).value_or(file);
+}
+
 bool is_redirected(int standard_stream) {
   return ask_preloaded("polder_has_opened", standard_stream);
 }
@@ -127,6 +111,17 @@ std::vector<int> writable_descriptors() {
       found.push_back(descriptor);
   }
   return found;
+}
+
+std::set<int> descriptors_of_results() {
+  std::set<int> files;
+  for (const int descriptor : writable_descriptors()) {
+    struct stat status {};
+    if (::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 0 &&
+        !is_unprotected(name_of(descriptor)))
+      files.insert(descriptor);
+  }
+  return files;
 }
 
 Descriptor open_like(int descriptor, const fs::path& path, int more_flags) {
@@ -168,30 +163,19 @@ void Stream::move_to(std::int64_t place) const {
 }
 
 OpenFiles flush_streams() {
-  OpenFiles open;
-  std::set<int>& files = open.descriptors;
-  for (const int descriptor : writable_descriptors()) {
-    struct stat status {};
-    if (::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 0)
-      files.insert(descriptor);
-  }
+  OpenFiles open{descriptors_of_results()};
+  const std::set<int>& files = open.descriptors;
   if (!files.empty()) flush_file_buffers();  // each of which has a stream of C
   std::set<int> writers;
   std::set<int> flushed = flush_c_streams(files, writers);
-  core::FlushedFiles of_binding;
-  if (!files.empty() && flush_of_binding != nullptr) of_binding = flush_of_binding(files);
-  flushed.merge(of_binding.flushed);
+  if (!files.empty() && flush_of_binding != nullptr) flushed.merge(flush_of_binding(files));
   for (const int descriptor : files) {
     // A flush of all units would leave out those of `newunit=`.
     const std::optional<Unit> unit =
         flushed.contains(descriptor) ? std::nullopt : unit_of(descriptor);
     if (unit) unit->flush();
     const bool is_bare = !unit && !flushed.contains(descriptor);
-    const std::optional<Library> library = of_binding.packed.contains(descriptor)
-                                               ? Library{true, of_binding.packed.at(descriptor)}
-                                               : library_of(descriptor, is_bare);
-    if (library) open.libraries[descriptor] = *library;
-    if (is_bare ? library || !Stream{descriptor}.writes_in_sequence()
+    if (is_bare ? !Stream{descriptor}.writes_in_sequence()
                 : unit && unit->access == Unit::Access::kDirect)
       continue;
     const bool has_written =

@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -15,8 +14,10 @@ namespace polder::worker {
 
 bool is_redirected(int standard_stream);  // to a file, by the program itself
 std::vector<int> writable_descriptors();  // but the other standard streams
+std::set<int> descriptors_of_results();   // those of files that are not unprotected
 std::string path_of(int descriptor);      // under /proc
 std::string file_of(int descriptor);
+std::string name_of(int descriptor);  // also of a shadow
 std::optional<std::string> file_of_shadow(const std::string& path);
 
 Descriptor open_like(int descriptor, const std::filesystem::path& path, int more_flags = 0);
@@ -39,17 +40,9 @@ struct Stream {
   void move_to(std::int64_t place) const;
 };
 
-// One that keeps a part of its file in memory until it closes that.
-struct Library {
-  bool packs = false;  // or else it keeps datasets
-  std::optional<std::uint64_t> bytes_taken;
-  POLDER_FIELDS(packs, bytes_taken)
-};
-
 struct OpenFiles {
   std::set<int> descriptors;
   std::vector<Stream> streams;
-  std::map<int, Library> libraries;
 };
 
 // Those of C, C++, gfortran and the binding. A worker that is ended does not close them.

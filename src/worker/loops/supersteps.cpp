@@ -9,6 +9,7 @@
 #include "model/spaces.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
+#include "worker/loops/library_files.hpp"
 #include "worker/loops/output_marks.hpp"
 #include "worker/loops/stretches.hpp"
 #include "worker/saves/control_spaces.hpp"
@@ -187,6 +188,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
     return go_on_in(loops_.end_reprise(ending));
   }
   input_socket::report_loaded_code();
+  refuse_new_library_files();
   if (ending == core::Ending::kJump) {
     frame.journal.settle();
     stand_ins_.take_sights();
@@ -375,6 +377,7 @@ void Supersteps::prepare_save() {
 void Supersteps::save(const SavePoint& point) {
   const ScopedTimer stopwatch(agent_.spent().saving);
   refuse_stray_writes();
+  refuse_library_files();
   Snapshot state;
   if (const SavedStreams places = sync_changed_files(); !places.empty()) {
     store_string(state[space_id(ControlSpace::kStreamPlaces)], encode(places).header,

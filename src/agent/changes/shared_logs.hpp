@@ -1,0 +1,42 @@
+// Of a log that several ranks write, a replay can leave out an opening, but not a part of one, and
+// cannot tell under which name its rows now lie. So the job fails once such a log stays open across
+// a boundary, or is begun anew after a rename. See journal/refusing-in-calm-runs.md.
+#pragma once
+
+#include "agent/changes/judge.hpp"
+
+namespace polder::changes {
+
+// Reading the notes takes a look at every agent's file. Marks beside them spare most logs that.
+// All calls block, and throw UsageError to fail the job.
+class SharedLogs {
+ public:
+  using NotebookFor = std::function<Notebook&(const std::string& name)>;
+  SharedLogs(const Run& run, const Execution& worker, NotebookFor notebook_for)
+      : run_(run), worker_(worker), notebook_for_(std::move(notebook_for)) {}
+
+  // Before the change.
+  void note_append(const std::string& name);
+  void note_rename(const std::string& name);
+
+  // After the stretch's notes are written. So of two ranks, at least one sees the other's.
+  void end_stretch(const std::function<bool(const std::string& name)>& is_held);
+
+ private:
+  std::filesystem::path mark(const std::string& name, const char* kind) const;
+  bool has(const std::string& name, const char* kind) const;
+  bool make(const std::string& name, const char* kind) const;  // false if it was there
+  void join(const std::string& name);
+  const Notes& fresh_notes_on(const std::string& name) const;
+  bool is_begun_anew(const std::string& name) const;
+  bool is_held_beside_another(const std::string& name) const;
+
+  const Run& run_;
+  const Execution& worker_;
+  NotebookFor notebook_for_;
+  std::set<std::string> joined_;
+  std::set<std::string> renamed_;
+  std::set<std::string> appended_;  // in this stretch
+};
+
+}  // namespace polder::changes

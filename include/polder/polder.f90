@@ -239,11 +239,37 @@ module polder
     end subroutine
   end interface
 
-  ! An allocatable array of these types and ranks is followed wherever it goes. Any other variable
-  ! is kept where it lies. Only an elemental procedure may take those under the same name.
+  ! For a variable of any type that is neither allocatable nor on the heap. It is kept where it lies.
+  interface
+    subroutine polder_keep_fixed(variable)
+      class(*), target, intent(in) :: variable(..)
+    end subroutine
+  end interface
+
+  ! An allocatable array of these types and ranks is followed wherever it goes, and any other of
+  ! their variables is kept where it lies. An allocatable of another type would lose its name here,
+  ! so the program adds an interface for it: see docs/fortran.md.
   interface polder_keep
-    impure elemental subroutine polder_keep_element(variable)
-      class(*), target, intent(in) :: variable
+    impure elemental subroutine polder_keep_int32(variable)
+      integer(4), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_int64(variable)
+      integer(8), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_real32(variable)
+      real(4), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_real64(variable)
+      real(8), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_complex32(variable)
+      complex(4), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_complex64(variable)
+      complex(8), target, intent(in) :: variable
+    end subroutine
+    impure elemental subroutine polder_keep_logical32(variable)
+      logical(4), target, intent(in) :: variable
     end subroutine
     subroutine polder_keep_int32_1(variable)
       integer(4), allocatable, target :: variable(:)

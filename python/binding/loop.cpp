@@ -71,6 +71,8 @@ class Loop {
     const bool has_superstep = first.step != StepId{};
     const bool may_jump =
         guard_.attr("opened")(has_superstep ? py::cast(first.number) : py::none()).cast<bool>();
+    if (is_on_way_back_in && !has_superstep && count_ != 0 && may_jump)
+      core::check_old_jump(core, {file_, line_});
     worker_.variables.open({file_, line_}, guard_, may_jump, has_superstep, is_on_way_back_in);
     return first;
   }

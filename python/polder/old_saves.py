@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
+import dis
 import inspect
+import sys
 from types import BuiltinFunctionType, CodeType, FrameType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, Iterator
 
 from polder import _core, kinds
 from polder.changes import change_between, differences
 from polder.paths import Path, Paths, describe, is_ordered, pairs_in
 from polder.statement import ForStatement, names_in
+
+_WAYS_TO_ANY_NAME = {"globals", "locals", "vars", "exec", "eval", "__import__"}
 
 
 def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
@@ -17,12 +21,18 @@ def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
     change anything. A name that was unbound needs no check, as reading it raises."""
     bound = frame.f_globals | _core.variables_of(frame)
     names = set()
-    for at in statement.body[1:]:
-        each, following = statement.code.all[at : at + 2]
+    body = (statement.code.all[at : at + 2] for at in statement.body[1:])
+    for each, following in _with_inner_code(body):
+        if each.opname == "IMPORT_NAME":
+            if each.argval.partition(".")[0] not in sys.stdlib_module_names - {"random"}:
+                names.add(f"`{each.argval}`")
+            continue
         if not any(kind in each.opname for kind in ("_FAST", "_NAME", "_GLOBAL", "_DEREF")):
             continue
         pair = names_in(each)
         for name, deed in zip(pair, each.opname.replace("_BORROW", "").split("_FAST_")):
+            if name not in bound and name in _WAYS_TO_ANY_NAME:
+                names.add(f"anything, through `{name}`,")
             if name not in bound or kinds.is_outside(type(value := bound[name])):
                 continue
             has_attribute = name == pair[-1] and following.opname.endswith(("_ATTR", "_METHOD"))
@@ -32,6 +42,17 @@ def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
             ):
                 names.add(f"`{name}`")
     return sorted(names)
+
+
+def _with_inner_code(pairs: Iterator[Any]) -> Iterator[Any]:
+    """Each instruction and its successor, with the uses of globals in comprehensions and lambdas."""
+    for each, following in pairs:
+        yield each, following
+        if isinstance(each.argval, CodeType):
+            inner = list(dis.get_instructions(each.argval))
+            for pair in _with_inner_code(zip(inner, inner[1:])):
+                if pair[0].opname.endswith(("_GLOBAL", "_NAME")):
+                    yield pair
 
 
 def _may_change(value: Any, attribute: str = "") -> bool:

@@ -19,6 +19,12 @@ Allocatable::Allocatable(Descriptor& array, Descriptor::Type type)
   look();
 }
 
+bool Allocatable::has_own_type() const {
+  const std::size_t kind = type_.element_bytes / (type_.family == Descriptor::kComplex ? 2 : 1);
+  return type_.family >= Descriptor::kDerived ||
+         (kind != 4 && (kind != 8 || type_.family == Descriptor::kLogical));
+}
+
 core::Bytes Allocatable::read() {
   const core::Bytes cells = look();
   const core::Bytes strays = strays_.bytes;

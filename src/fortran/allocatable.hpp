@@ -18,6 +18,8 @@ class Allocatable {
   Allocatable(Descriptor& array, Descriptor::Type type);
 
   const std::byte* data() const { return array_.data; }
+  const Descriptor* name() const { return &array_; }
+  bool has_own_type() const;  // and not one of the module's
   std::size_t bytes_at_first() const { return bytes_for(at_first_); }
   core::Bytes read();
   void write(core::Bytes value);

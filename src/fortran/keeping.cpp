@@ -2,11 +2,13 @@
 // descriptor, so these take gfortran's own forms.
 #include "fortran/keeping.hpp"
 
+#include <algorithm>
 #include <memory>
 
 #include "c/binding.hpp"
 #include "fortran/allocatable.hpp"
-#include "fortran/fixed_cells.hpp"
+#include "fortran/free_watch.hpp"
+#include "fortran/program.hpp"
 #include "polder/binding.hpp"
 
 namespace polder::fortran {
@@ -39,33 +41,73 @@ class Keeps {
   std::vector<Keep> all_;
 };
 
+// A rollback cannot bring back what has left the place where it was kept.
+struct FixedCells {
+  FixedCells(const std::byte* first, Descriptor::Type kind)
+      : data(first), type(kind), watch(first) {}
+
+  const std::byte* data;
+  Descriptor::Type type;
+  FreeWatch watch;
+};
+
 Keeps<Allocatable> allocatables;
 Keeps<FixedCells> fixed_cells;
 
-void keep(Descriptor& array, Descriptor::Type type) {
+core::Variable variable_of(Descriptor& array, Descriptor::Type type) {
   const auto kept = std::make_shared<Allocatable>(array, type);
-  worker().keep({.address = &array,
-                 .unit_bytes = kept->bytes_at_first(),
-                 .can_grow = true,
-                 .read = [kept] { return kept->read(); },
-                 .write = [kept](core::Bytes value) { kept->write(value); }});
   allocatables.add(kept);
+  return {.address = &array,
+          .unit_bytes = kept->bytes_at_first(),
+          .can_grow = true,
+          .read = [kept] { return kept->read(); },
+          .write = [kept](core::Bytes value) { kept->write(value); }};
 }
 
-void keep(const Element& element) {
-  if (element.bytes().empty()) return;
-  std::shared_ptr<void>& companion = core::keep_piece(worker(), element.bytes());
-  if (companion) return static_cast<FixedCells*>(companion.get())->add(element);
-  const auto cells = std::make_shared<FixedCells>(element);
+void keep(std::span<std::byte> element, Descriptor::Type type) {
+  std::shared_ptr<void>& companion = core::keep_piece(worker(), element);
+  if (companion)
+    return static_cast<FixedCells*>(companion.get())->watch.add_to_size(element.size());
+  const auto cells = std::make_shared<FixedCells>(element.data(), type);
+  cells->watch.add_to_size(element.size());
   companion = cells;
+  // The program may have allocated an array anew, and now keeps it again.
   const FixedCells* replaced = nullptr;
   bool is_known = false;
   fixed_cells.for_each([&](const FixedCells& older, bool is_own) {
-    is_known = is_known || older.is_same_as(*cells);
-    if (is_own && replaced == nullptr && older.is_replaced_by(*cells)) replaced = &older;
+    is_known = is_known || (older.data == cells->data && !older.watch.is_freed());
+    if (is_own && replaced == nullptr && older.watch.is_freed() &&
+        older.type.family == type.family && older.type.element_bytes == type.element_bytes)
+      replaced = &older;
   });
   if (replaced != nullptr && !is_known) core::release_pieces_of(worker(), replaced);
   fixed_cells.add(cells);
+}
+
+void require_plain(const Element::Type& type) {
+  if (type.finalizer == nullptr) return;
+  polder_fail(
+      "polder_keep cannot find the parts of a type that has allocatable components or a final "
+      "procedure. Keep each component by itself, as in polder_keep(basin%level)");
+}
+
+bool lies_on_stack_or_is_static(const std::byte* data) {
+  static const std::vector kStatic = static_memory();
+  return data > __builtin_frame_address(0) ||
+         std::ranges::any_of(kStatic, [&](std::span<const std::byte> memory) {
+           return memory.data() <= data && data < std::to_address(memory.end());
+         });
+}
+
+// In Fortran's order. Strides count in `span`s of bytes.
+void keep_each(const Element& first, std::span<const Descriptor::Dimension> dimensions,
+               std::ptrdiff_t span) {
+  if (dimensions.empty()) return keep(first.bytes(), {first.bytes().size()});
+  const auto [stride, lower, upper] = dimensions.back();
+  for (std::ptrdiff_t at = 0; at <= upper - lower; ++at) {
+    keep_each({first.data + at * stride * span, first.type, first.characters},
+              dimensions.first(dimensions.size() - 1), span);
+  }
 }
 
 // A procedure may have kept it as a plain array.
@@ -78,10 +120,10 @@ void release(Descriptor& array, Descriptor::Type type) {
 }
 
 void require_in_place(const FixedCells& cells) {
-  if (!cells.has_moved()) return;
+  if (!cells.watch.is_freed()) return;
   polder_fail(
       "a variable that was named in polder_keep has been deallocated, reallocated or moved, and a "
-      "rollback could not bring it back. Only allocatable arrays of numbers or logicals may be. "
+      "rollback could not bring it back. Only a whole allocatable array may be. "
       "Allocate it once at its largest size, and copy in place of move_alloc. If it is no longer "
       "needed, call polder_release first");
 }
@@ -100,10 +142,7 @@ void require_strays_in_place(Allocatable& array) {
 }  // namespace
 
 void look_before_loop() {
-  fixed_cells.for_each([](FixedCells& cells, bool is_own) {
-    if (is_own) cells.find_names();
-    require_in_place(cells);
-  });
+  fixed_cells.for_each([](const FixedCells& cells, bool /*is_own*/) { require_in_place(cells); });
   allocatables.for_each([](Allocatable& array, bool is_own) {
     if (is_own) array.find_strays();
     require_strays_in_place(array);
@@ -119,45 +158,77 @@ void look_before_boundary() {
   });
 }
 
-#define POLDER_OF_RANK(name, family, bytes, rank)             \
-  void polder_keep_##name##_##rank##_(Descriptor& array) {    \
-    keep(array, {bytes, 0, rank, Descriptor::family, 0});     \
-  }                                                           \
-  void polder_release_##name##_##rank##_(Descriptor& array) { \
-    release(array, {bytes, 0, rank, Descriptor::family, 0});  \
+#define POLDER_OF_RANK(name, family, bytes, rank)                               \
+  void polder_keep_##name##_##rank##_(Descriptor& array) {                      \
+    worker().keep(variable_of(array, {bytes, 0, rank, Descriptor::family, 0})); \
+  }                                                                             \
+  void polder_release_##name##_##rank##_(Descriptor& array) {                   \
+    release(array, {bytes, 0, rank, Descriptor::family, 0});                    \
   }
 
-#define POLDER_ALLOCATABLES(name, family, bytes) \
-  POLDER_OF_RANK(name, family, bytes, 1)         \
-  POLDER_OF_RANK(name, family, bytes, 2)         \
-  POLDER_OF_RANK(name, family, bytes, 3)         \
-  POLDER_OF_RANK(name, family, bytes, 4)         \
-  POLDER_OF_RANK(name, family, bytes, 5)         \
-  POLDER_OF_RANK(name, family, bytes, 6)         \
+#define POLDER_KEEPS(name, family, bytes)                      \
+  void polder_keep_##name##_(std::byte* cell) {                \
+    keep({cell, bytes}, {bytes, 0, 0, Descriptor::family, 0}); \
+  }                                                            \
+  POLDER_OF_RANK(name, family, bytes, 1)                       \
+  POLDER_OF_RANK(name, family, bytes, 2)                       \
+  POLDER_OF_RANK(name, family, bytes, 3)                       \
+  POLDER_OF_RANK(name, family, bytes, 4)                       \
+  POLDER_OF_RANK(name, family, bytes, 5)                       \
+  POLDER_OF_RANK(name, family, bytes, 6)                       \
   POLDER_OF_RANK(name, family, bytes, 7)
 
 extern "C" {
 
-void polder_keep_element_(const Element& element) {
-  if (element.data != nullptr && element.type->finalizer != nullptr) {
+// The program's own interface names the type. Only `mold` shows what that is made of.
+void polder_keep_allocatable_(Descriptor& array, const Element& mold) {
+  if (array.data == nullptr)
+    polder_fail("allocate this array before polder_keep, if only with no elements");
+  if (array.type.family == Descriptor::kDerived && mold.type->size != array.type.element_bytes)
+    polder_fail("the second argument of polder_keep must have the type of the array's elements");
+  require_plain(*mold.type);
+  core::Variable variable = variable_of(array, array.type);
+  const std::size_t bytes = variable.unit_bytes++;  // which tells its values from those of a piece
+  core::keep_former_piece(worker(), std::move(variable), bytes);
+}
+
+void polder_release_allocatable_(Descriptor& array) { core::release_wholly(worker(), &array); }
+
+void polder_keep_fixed_(const AnyArray& variable) {
+  const Descriptor& array = variable.array;
+  const bool is_text = array.type.family == Descriptor::kCharacter;
+  const Element first{array.data, variable.type, is_text ? variable.characters : 0};
+  // An allocatable is on the heap even if it has no elements.
+  if (!lies_on_stack_or_is_static(array.data)) {
     polder_fail(
-        "polder_keep cannot find the parts of a type that has allocatable components or a final "
-        "procedure. Keep each component by itself, as in polder_keep(basin%level)");
+        "polder_keep_fixed cannot follow a variable that is allocatable or on the heap. Give it a "
+        "fixed size, or make it an allocatable array and add its type to the interface "
+        "polder_keep, "
+        "as docs/fortran.md shows");
   }
-  keep(element);
+  require_plain(*variable.type);
+  if (!is_text && array.type.element_bytes != variable.type->size)
+    polder_fail(
+        "polder_keep_fixed cannot find this component of each element. Keep the whole array");
+  keep_each(first, std::span(variable.dimensions).first(array.type.rank),
+            static_cast<std::ptrdiff_t>(is_text ? array.span : array.type.element_bytes));
 }
 
 void polder_release_element_(const Element& element) {
   core::release_piece(worker(), element.bytes());
+  allocatables.for_each([&](const Allocatable& one, bool /*is_own*/) {
+    if (one.data() == element.data && one.has_own_type())
+      core::release_wholly(worker(), one.name());
+  });
 }
 
-POLDER_ALLOCATABLES(int32, kInteger, 4)
-POLDER_ALLOCATABLES(int64, kInteger, 8)
-POLDER_ALLOCATABLES(real32, kReal, 4)
-POLDER_ALLOCATABLES(real64, kReal, 8)
-POLDER_ALLOCATABLES(complex32, kComplex, 8)
-POLDER_ALLOCATABLES(complex64, kComplex, 16)
-POLDER_ALLOCATABLES(logical32, kLogical, 4)
+POLDER_KEEPS(int32, kInteger, 4)
+POLDER_KEEPS(int64, kInteger, 8)
+POLDER_KEEPS(real32, kReal, 4)
+POLDER_KEEPS(real64, kReal, 8)
+POLDER_KEEPS(complex32, kComplex, 8)
+POLDER_KEEPS(complex64, kComplex, 16)
+POLDER_KEEPS(logical32, kLogical, 4)
 
 }  // extern "C"
 

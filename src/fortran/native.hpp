@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -46,6 +47,14 @@ struct Descriptor {
   std::ptrdiff_t offset;
   Type type;
   std::size_t span;
+};
+
+// An argument of class(*) and assumed rank.
+struct AnyArray {
+  Descriptor array;
+  std::array<Descriptor::Dimension, 15> dimensions;
+  const Element::Type* type;
+  std::size_t characters;
 };
 
 }  // namespace polder::fortran

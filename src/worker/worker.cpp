@@ -451,6 +451,11 @@ void polder::core::release_wholly(Worker& worker, const void* variable) {
   dynamic_cast<worker::Worker&>(worker).supersteps_.variables().remove_wholly(variable);
 }
 
+void polder::core::keep_former_piece(Worker& worker, Variable variable, std::size_t bytes) {
+  auto& self = dynamic_cast<worker::Worker&>(worker);
+  self.running([&] { self.supersteps_.variables().add(std::move(variable), bytes); });
+}
+
 std::shared_ptr<void>& polder::core::keep_piece(Worker& worker, std::span<std::byte> element) {
   auto& self = dynamic_cast<worker::Worker&>(worker);
   return *self.running([&] { return &self.supersteps_.variables().add_piece(element); });
@@ -474,6 +479,11 @@ void polder::core::note_opener(Worker& worker, const void* code) {
 
 bool polder::core::is_on_way_back_in(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).loops_.reentering();
+}
+
+void polder::core::check_old_jump(Worker& worker, Site site) {
+  auto& self = dynamic_cast<worker::Worker&>(worker);
+  self.running([&] { self.supersteps_.old_exits().check_jump(site); });
 }
 
 bool polder::core::is_old_save_accepted() { return is_set(kAcceptOldSaveVariable); }

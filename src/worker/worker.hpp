@@ -127,6 +127,8 @@ class Worker : public core::Worker {
   friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
   friend std::optional<std::string> core::saved_blob(core::Worker& worker);
   friend void core::release_wholly(core::Worker& worker, const void* variable);
+  friend void core::keep_former_piece(core::Worker&, core::Variable variable, std::size_t bytes);
+  friend void core::check_old_jump(core::Worker& worker, core::Site site);
   friend std::shared_ptr<void>& core::keep_piece(core::Worker&, std::span<std::byte> element);
   friend void core::release_pieces_of(core::Worker& worker, const void* companion);
   friend std::size_t core::open_loops(core::Worker& worker);

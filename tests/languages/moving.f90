@@ -6,16 +6,35 @@ module particles
   end type
   type(particle), allocatable, target :: old(:), new(:)
   type(particle), pointer :: chosen(:), former(:)
+  interface polder_keep
+    subroutine polder_keep_allocatable(variable, mold)
+      import
+      type(particle), allocatable, target :: variable(:)
+      class(*) :: mold
+    end subroutine
+  end interface
+end module
+
+module words
+  implicit none
+  interface polder_keep
+    subroutine polder_keep_allocatable(variable, mold)
+      character(2), allocatable, target :: variable(:)
+      class(*) :: mold
+    end subroutine
+  end interface
 end module
 
 program moving
   use polder
   use particles
+  use words
   use omp_lib
   implicit none
-  type(particle), allocatable, target :: cloud(:), other(:), spare(:), one, three
+  type(particle), allocatable, target :: cloud(:), other(:), spare(:)
+  integer, allocatable, target :: one, three
   type(particle), pointer :: current(:)
-  character(:), allocatable, target :: text
+  character(2), allocatable, target :: text(:)
   integer, allocatable, target :: made(:), moved(:), swap(:), tracers(:, :, :, :)
   type(polder_step) :: step
   character(200) :: what, line
@@ -25,16 +44,17 @@ program moving
   call polder_start()
   allocate (cloud(merge(0, 101, what == 'empty at first')), other(101), one, tracers(1, 1, 1, 1))
   allocate (old(3), new(3))
-  text = 'a'
+  text = ['aa']
+  one = 0
   made = [0]
   moved = [0]
   tracers = 0
-  call polder_keep(cloud)
-  call polder_keep(other)
-  call polder_keep(old)
-  call polder_keep(new)
+  call polder_keep(cloud, particle())
+  call polder_keep(other, particle())
+  call polder_keep(old, particle())
+  call polder_keep(new, particle())
   call polder_keep(one)
-  call polder_keep(text)
+  call polder_keep(text, 'aa')
   call polder_keep(made)
   call polder_keep(tracers)
   if (what(1:6) == 'strays') call move_alloc(made, moved)
@@ -47,12 +67,12 @@ program moving
     do while (polder_next(step))
       call move_in_a_loop()
       cloud%x = cloud%x + 1
-      one%x = one%x + 1
+      one = one + 1
       old%x = old%x + 1
       cells = sum(old%x)
       if (allocated(made)) cells = cells + sum(made)
       if (what(1:6) == 'strays' .and. allocated(moved)) cells = cells + 100*sum(moved)
-      write (line, '(*(g0,1x))') sum(cloud%x), sum(other%x), one%x, text, cells, sum(tracers)
+      write (line, '(*(g0,1x))') sum(cloud%x), sum(other%x), one, text, cells, sum(tracers)
       call polder_print(step, line)
     end do
     call move_between_loops()
@@ -85,16 +105,16 @@ contains
       call move_alloc(spare, cloud)
     case ('by a thread')
       !$omp parallel num_threads(2)
-      if (omp_get_thread_num() == 1) text = text//'b'
+      if (omp_get_thread_num() == 1) text = [text, 'bb']
       !$omp end parallel
     case ('text')
-      text = text//'b'
+      text = [text, 'bb']
     case ('scalar')
       three = one
       call move_alloc(three, one)
     case ('same size')
       cloud = [cloud(2:), particle()]
-      text = 'b'
+      text = 'bb'
     case ('same place')
       spare = cloud
       deallocate (cloud)
@@ -131,12 +151,12 @@ contains
     select case (what)
     case ('between loops', 'another is kept', 'kept again')
       cloud = [cloud, cloud, cloud]
-      if (what == 'kept again') call polder_keep(cloud)
-      if (what == 'another is kept') call polder_keep(other)
+      if (what == 'kept again') call polder_keep(cloud, particle())
+      if (what == 'another is kept') call polder_keep(other, particle())
     case ('released')
       call polder_release(cloud)
       cloud = [cloud, cloud, cloud]
-      call polder_keep(cloud)
+      call polder_keep(cloud, particle())
     case ('swapped between loops')
       call exchange(old, new)
     case ('strays come back')
@@ -147,7 +167,7 @@ contains
   subroutine grow_a_local()
     type(particle), allocatable, target :: own(:)
     allocate (own(1))
-    call polder_keep(own)
+    call polder_keep(own, particle())
     step = polder_loop(2)
     do while (polder_next(step))
       own = [own, particle()]

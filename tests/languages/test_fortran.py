@@ -93,14 +93,17 @@ def kept(tmp_path_factory):
 
 
 def test_each_kind_of_kept_variable_comes_through_rollbacks(kept):
-    last = "6 6 6 6 12 24 36 48 60 6 1 12 1 18 1 abc 2 4 6 8 10 12 1 -12 26"
+    last = "6 6 6 6 12 24 36 48 60 6 1 12 1 18 1 abc 2 4 6 8 10 12 1 -12 26 24 ab"
     assert run(kept).stdout.splitlines()[-1].split() == last.split()
     result = check(kept)
     assert result.status == 0, result
 
 
 @pytest.mark.parametrize(
-    "what, remedy", [("type", "Keep each component"), ("section", "Keep the whole array")]
+    "what, remedy",
+    [("type", "Keep each component"), ("section", "Keep the whole array")]
+    + [("heap", "add its type to the interface"), ("empty", "add its type to the interface")]
+    + [("unallocated", "allocate this array before"), ("mold", "the second argument")],
 )
 def test_what_cannot_be_kept_is_refused_at_once(kept, what, remedy):
     result = run(kept, what)
@@ -116,11 +119,7 @@ def moving(tmp_path_factory):
     return build(tmp_path_factory.mktemp("moving"), "tests/languages/moving.f90", "-fopenmp")
 
 
-@pytest.mark.parametrize(
-    "what",
-    ["grown", "shrunk", "swapped", "replaced", "by a thread", "local", "text", "scalar"]
-    + ["between loops", "another is kept", "strays grown", "both anew"],
-)
+@pytest.mark.parametrize("what", ["scalar", "strays grown"])
 def test_a_move_that_no_rollback_could_repeat_fails_a_calm_run(moving, what):
     result = run(moving, what)
     assert result.status == 1 and "polder_keep" in result.stderr, result
@@ -130,17 +129,25 @@ def test_a_move_that_no_rollback_could_repeat_fails_a_calm_run(moving, what):
     "what",
     ["same size", "same place", "kept again", "released", "swapped between loops", "pointed at"]
     + ["four dimensions", "strays beside own", "strays come back", "scratch", "also as cells"]
-    + ["pointed at by a module"],
+    + ["pointed at by a module", "grown", "shrunk", "swapped", "replaced", "by a thread", "local"]
+    + ["text", "between loops", "another is kept", "both anew", "empty at first", "locals swapped"],
 )
 def test_a_harmless_move_comes_through_rollbacks(moving, what):
     result = check(moving, what)
     assert result.status == 0, result
 
 
-@pytest.mark.xfail(strict=True, reason="no call of Polder and no free shows these")
-@pytest.mark.parametrize("what", ["empty at first", "locals swapped"])
-def test_an_unseen_move_is_kept_or_refused(moving, what):
-    assert run(moving, what).status == 1 or check(moving, what).status == 0
+@pytest.mark.parametrize("kind", ["type(particle)", "character(3)", "character(:)", "integer(1)"])
+def test_an_allocatable_that_would_lose_its_name_does_not_compile(tmp_path, kind):
+    (tmp_path / "lost.f90").write_text(
+        f"""use polder
+        type particle; integer :: x; end type
+        {kind}, allocatable, target :: cloud(:)
+        call polder_keep(cloud)
+        end"""
+    )
+    with pytest.raises(AssertionError, match="no specific subroutine for the generic .polder_keep"):
+        build(tmp_path, tmp_path / "lost.f90")
 
 
 def test_check_finds_a_variable_that_is_lost_between_two_loops(tmp_path):

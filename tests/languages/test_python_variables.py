@@ -512,6 +512,9 @@ with polder.Job() as job:
         ("pass", "step.number or draws.random()", "`draws`"),
         ("pass", "step.number or note()", "`note`"),
         ("np.random.random()", "pass", "`np`"),
+        ("[draws.random() for _ in range(2)]", "pass", "`draws`"),
+        ("globals()['clock'] += 1", "pass", "`globals`"),
+        ("import random as chance; chance.random()", "pass", "`random`"),
     ],
 )
 def test_a_save_without_variables_needs_consent_if_a_loop_changes_one(

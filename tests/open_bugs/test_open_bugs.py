@@ -15,19 +15,17 @@ from local_cluster import ROOT
 
 HERE = Path(__file__).parent
 
-# These depend on stray memory.
-SOMETIMES = {"kept-local-of-a-returned-function-ends-in-a-segfault"}
-
 # These are fixed, and have no other test.
 FIXED = {
     "collect-hoards-replaced-copies-and-fills-the-launchers-disk",
+    "kept-local-of-a-returned-function-ends-in-a-segfault",
     "one-crash-fails-a-job-whose-second-output-reuses-a-store",
     "release-no-longer-ends-a-repeated-keep",
 }
 
 
 def case(slug):
-    mark = pytest.mark.xfail(strict=slug not in SOMETIMES, raises=AssertionError, reason="open")
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
     return pytest.param(slug, marks=() if slug in FIXED else mark)
 
 

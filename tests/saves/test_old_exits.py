@@ -89,3 +89,10 @@ def test_a_command_before_a_break_is_left_out_once_the_loop_is_ended(resume, tmp
     result = resume("", "", program("spin-up"))
     assert (result.status, result.stdout) == (0, "500\n"), result.stderr
     assert (tmp_path / "note.txt").read_text() == "newer"
+
+
+@pytest.mark.skipif(bool(SANITIZER), reason="the save names the interpreter as its program")
+def test_a_return_in_a_last_superstep_is_not_forgotten(resume, tmp_path):
+    """The saved loop took four supersteps, so with that count the counts show nothing amiss."""
+    (tmp_path / "model.py").write_text(SETTLER.replace("(50)", "(4)") % ("return True", False))
+    check_refusal(resume("python-cd084d8", "", *PYTHON, "model.py"), "rule out a `return`")

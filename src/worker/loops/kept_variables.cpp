@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "model/environment.hpp"
 #include "polder/variables.hpp"
 #include "worker/loops/kept_values.hpp"
 
@@ -30,16 +31,26 @@ bool can_memory_hold(std::uint64_t state_bytes) {
       "the same ones in the same order as the program that saved");
 }
 
+[[noreturn]] void refuse_former_pieces() {
+  throw UsageError(
+      "an earlier release took this save, and has missed it if a loop swapped a kept allocatable "
+      "of "
+      "a derived type or of texts, or filled one that was empty at polder_keep. If no loop does "
+      "that, resume with --accept-incomplete-save. Otherwise start the job anew");
+}
+
 }  // namespace
 
 // A struct has the address of its first member, and covers it.
-void KeptVariables::add(core::Variable variable) {
+void KeptVariables::add(core::Variable variable, std::optional<std::size_t> former_bytes) {
   const void* const address = variable.address;
   Kept added{std::move(variable), {}, depth(), Lifetime(address)};
+  added.former_bytes = former_bytes;
   if (const auto known = find_last(address); known != kept_.end()) {
     if (known->variable.unit_bytes > added.variable.unit_bytes) {
       added.variable = known->variable;
       added.lifetime = known->lifetime;
+      added.former_bytes = known->former_bytes;
     }
     known->is_hidden = true;
     if (known->depth == added.depth) {
@@ -120,10 +131,25 @@ void KeptVariables::end_superstep() {
 
 void KeptVariables::refuse_dead_ones(const void* site, std::uint32_t line) {
   if (kept_.empty() || !checked_.insert({site, line, __builtin_frame_address(0)}).second) return;
-  if (std::ranges::none_of(kept_, &Lifetime::has_ended, &Kept::lifetime)) return;
+  const auto is_dead = [&](const Kept& one) {
+    return one.lifetime.has_ended() ||
+           (one.depth == depth() && one.lifetime.has_got_addresses(one.place()));
+  };
+  if (std::ranges::none_of(kept_, is_dead)) return;
   throw UsageError(
-      "a variable was named in keep() by a function that has returned. There, use "
+      "a variable was named in keep() by a function that has returned, or has come to hold "
+      "pointers. In such a function, use "
       "`const polder::Keeping keeping(job, variable);`, or in C and Fortran call polder_release()");
+}
+
+Bytes KeptVariables::Kept::place() const {
+  return !piece.empty() || variable.can_grow ? piece : variable.read();
+}
+
+void KeptVariables::note_loop_end() {
+  for (Kept& one : kept_) {
+    if (one.depth == depth()) one.lifetime.note_value(one.place());
+  }
 }
 
 std::uint64_t KeptVariables::source_of(std::size_t number) const {
@@ -161,6 +187,7 @@ void KeptVariables::record(Moment moment) {
   read_all();
   Journal& journal = loops_.journal();
   if (moment == Moment::kStart) return journal.record(source_of(index(moment)), bytes_in(record_));
+  note_loop_end();
   auto& [last_record, budget] = ended_loops();
   if (last_record.empty()) {
     journal.record(source_of(index(moment)), bytes_in(record_));
@@ -190,6 +217,7 @@ void KeptVariables::replay(Moment moment) {
     return write_all({});
   }
   write_all(bytes_in(last_record));
+  note_loop_end();
 }
 
 void KeptVariables::write_all(Bytes record) {
@@ -198,6 +226,7 @@ void KeptVariables::write_all(Bytes record) {
     if (!one.is_hidden) targets.push_back(&one);
   }
   if (write_if_fitting(record, targets)) return;
+  if (write_if_fitting(record, targets, true)) return;
   // 0.4.0 knew a Fortran allocatable by its cells, and so had only the last keep of those.
   std::vector<const Kept*> of_0_4;
   std::set<const std::byte*> cells;
@@ -206,19 +235,24 @@ void KeptVariables::write_all(Bytes record) {
     if (value.empty() || cells.insert(value.data()).second) of_0_4.push_back(one);
   }
   std::ranges::reverse(of_0_4);
-  if (!write_if_fitting(record, of_0_4)) refuse_save();
+  if (!write_if_fitting(record, of_0_4) && !write_if_fitting(record, of_0_4, true)) refuse_save();
 }
 
 // 0.4.0 saved a value for each variable among pieces in a row.
-bool KeptVariables::write_if_fitting(Bytes record, const std::vector<const Kept*>& targets) {
+bool KeptVariables::write_if_fitting(Bytes record, const std::vector<const Kept*>& targets,
+                                     bool has_former_pieces) {
   std::vector<std::pair<const core::Variable*, Bytes>> values;
   std::string of_pieces;
   std::size_t wanted = 0;
+  const auto is_former = [&](const Kept* one) { return has_former_pieces && one->former_bytes; };
+  const auto bytes_among_pieces = [&](const Kept* one) {
+    return is_former(one) ? one->former_bytes.value_or(0) : one->piece.size();
+  };
   for (const Kept* one : targets) {
-    wanted += one->piece.size();
+    wanted += bytes_among_pieces(one);
     while (of_pieces.size() < wanted && !record.empty())
       of_pieces += chars_in(take_kept_value(record).bytes);
-    if (!one->piece.empty()) continue;
+    if (!one->piece.empty() || is_former(one)) continue;
     if (of_pieces.size() != wanted || record.empty()) return false;
     const core::Variable& variable = one->variable;
     const auto [unit_bytes, value] = take_kept_value(record);
@@ -227,11 +261,18 @@ bool KeptVariables::write_if_fitting(Bytes record, const std::vector<const Kept*
     values.emplace_back(&variable, value);
   }
   if (of_pieces.size() != wanted || !record.empty()) return false;
+  if (std::ranges::any_of(targets, is_former) && !is_set(kAcceptOldSaveVariable))
+    refuse_former_pieces();
   // Pieces first: one may be the cells of an allocatable, which a loop has swapped for others.
   Bytes rest = bytes_in(of_pieces);
   for (const Kept* one : targets) {
-    std::ranges::copy(rest.first(one->piece.size()), one->piece.begin());
-    rest = rest.subspan(one->piece.size());
+    const Bytes value = rest.first(bytes_among_pieces(one));
+    if (is_former(one)) {
+      values.emplace_back(&one->variable, value);
+    } else {
+      std::ranges::copy(value, one->piece.begin());
+    }
+    rest = rest.subspan(value.size());
   }
   for (const auto& [variable, value] : values) variable->write(value);
   return true;

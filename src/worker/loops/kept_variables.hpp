@@ -19,7 +19,8 @@ class KeptVariables {
 
   explicit KeptVariables(LoopStack& loops) : loops_(loops) {}
 
-  void add(core::Variable variable);
+  // `former_bytes` is as for core::keep_former_piece.
+  void add(core::Variable variable, std::optional<std::size_t> former_bytes = {});
   void remove(const void* address);  // undoes one add()
   void remove_wholly(const void* address);
   void end_superstep();  // removes those that the innermost superstep has added
@@ -48,6 +49,9 @@ class KeptVariables {
     std::shared_ptr<void> companion = nullptr;  // of a piece
     std::size_t calls = 1;                      // of add() at that depth of loops, that still hold
     bool is_hidden = false;                     // by a later one for the same address
+    std::optional<std::size_t> former_bytes = {};
+
+    Bytes place() const;  // none for one that can grow
   };
   using Place = std::vector<Kept>::iterator;
 
@@ -65,7 +69,9 @@ class KeptVariables {
   EndedLoops& ended_loops();
   void read_all();  // into `record_`
   void write_all(Bytes record);
-  static bool write_if_fitting(Bytes record, const std::vector<const Kept*>& targets);
+  void note_loop_end();
+  static bool write_if_fitting(Bytes record, const std::vector<const Kept*>& targets,
+                               bool has_former_pieces = false);
 
   LoopStack& loops_;
   std::vector<Kept> kept_;

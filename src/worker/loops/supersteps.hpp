@@ -34,6 +34,7 @@ class Supersteps {
   void skip_wait(const LoopFrame& frame);  // on the way back in
   bool has_refused_child() const { return file_guard_ && file_guard_->has_refused_child(); }
   StandIns& stand_ins() { return stand_ins_; }
+  const OldExits& old_exits() const { return old_exits_; }
   KeptVariables& variables() { return variables_; }
   BindingSpace& binding_space() { return binding_space_; }
   SaveFootprint& footprint() { return footprint_; }

@@ -5,6 +5,7 @@
 #include "model/environment.hpp"
 #include "worker/saves/chain_builder.hpp"
 #include "worker/saves/control_spaces.hpp"
+#include "worker/saves/old_loop_source.hpp"
 
 namespace polder::worker {
 namespace {
@@ -13,7 +14,18 @@ constexpr std::string_view kMarkOfWholeExits = "whole exits";
 
 // Those loops always run out.
 bool is_zarrs(core::Site site) {
-  return site.file.ends_with("src/zarr/writer.cpp") || site.file.ends_with("src/zarr/mosaic.cpp");
+  return site.file.ends_with("src/zarr/writer.cpp") || site.file.ends_with("src/zarr/mosaic.cpp") ||
+         site.file.ends_with("src/zarr/input.cpp");
+}
+
+void refuse(const std::string& loop, std::string_view lack) {
+  if (is_set(kAcceptOldSaveVariable)) return;
+  throw UsageError(fmt::format(
+      "this save is an earlier release's. If the loop at {}, or one before it, was left early, "
+      "the save lacks {}. It is kept. If none was, or no result depends on that, as after a plain "
+      "`break` on a state, resume with --accept-incomplete-save. Otherwise finish the job with "
+      "that release, or first write the loop's outcome into the program",
+      loop, lack));
 }
 
 }  // namespace
@@ -62,18 +74,20 @@ std::optional<std::string> OldExits::find_exit(Level level, Index count, core::S
 
 void OldExits::check(Level level, Index count, core::Site site, LoopStack& loops,
                      bool has_entered) {
-  std::optional<std::string> where;
-  if (release_ == Release::kWithoutExits) where = find_exit(level, count, site, loops, has_entered);
-  if (release_ == Release::kWithGaps && loops.in_reprise_with_gap()) where = site_text(site);
-  if (!where || is_set(kAcceptOldSaveVariable)) return;
-  throw UsageError(fmt::format(
-      "this save is an earlier release's. If the loop at {}, or one before it, was left early, "
-      "the save lacks {}. It is kept. If none was, or no result depends on that, as after a plain "
-      "`break` on a state, resume with --accept-incomplete-save. Otherwise finish the job with "
-      "that release, or first write the loop's outcome into the program",
-      *where,
-      release_ == Release::kWithoutExits ? "whether by `break` or `return`, and with which values"
-                                         : "the cells that its last superstep saw before wait()"));
+  if (release_ == Release::kWithGaps && loops.in_reprise_with_gap())
+    refuse(site_text(site), "the cells that its last superstep saw before wait()");
+  if (release_ != Release::kWithoutExits || is_set(kAcceptOldSaveVariable)) return;
+  if (const auto where = find_exit(level, count, site, loops, has_entered))
+    refuse(*where, "whether by `break` or `return`, and with which values");
+  if (has_entered || count == 0 || is_zarrs(site) || site.file.ends_with(".py")) return;
+  if (without_jumps_.insert(site_text(site)).second && !source_shows_no_jump(site))
+    check_jump(site);
+}
+
+// No count shows a jump in a last superstep, nor one that inner loops make up for.
+void OldExits::check_jump(core::Site site) const {
+  if (release_ == Release::kWithoutExits)
+    refuse(site_text(site), "any sign of that, and the loop's source does not rule out a `return`");
 }
 
 }  // namespace polder::worker

@@ -3,6 +3,8 @@
 // `return` gave the same bytes. 0.3.0 dropped the views of such supersteps beyond 128 MiB.
 #pragma once
 
+#include <set>
+
 #include "model/position.hpp"
 #include "worker/loops/loop_stack.hpp"
 
@@ -18,6 +20,9 @@ class OldExits {
   // For each loop on the way back in, right after `loops` has opened it. Throws UsageError.
   void check(Level level, Index count, core::Site site, LoopStack& loops, bool has_entered);
 
+  // A binding reads its own loops: this one has finished, and could have been left by a jump.
+  void check_jump(core::Site site) const;
+
  private:
   enum class Release : std::uint8_t { kWithoutExits, kWithGaps, kWhole };
 
@@ -32,7 +37,8 @@ class OldExits {
   };
 
   Release release_ = Release::kWhole;
-  std::vector<Account> accounts_;  // by level
+  std::vector<Account> accounts_;        // by level
+  std::set<std::string> without_jumps_;  // sites
   Chain mark_;
 };
 

@@ -105,4 +105,3 @@ and nothing else in the record leads to it. The variables get placeholders, so a
 - In a module that a loop imports, one compiled object that is replaced by another of its type goes unnoticed.
 - A resting object that changes and changes back between two full surveys is not noticed. It matters only if that first happens after its loop's third run, and a save falls later in the same outer superstep.
 - A survey holds the objects that it has seen until the next. So a file that is dropped without `close()` within a superstep is flushed up to one superstep later.
-- In a save of 0.3.0, a finished loop is judged by the names in its body. What only a called function changed there goes unnoticed, as it did in that release.

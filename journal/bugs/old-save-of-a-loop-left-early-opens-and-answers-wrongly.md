@@ -12,4 +12,4 @@
 
 **Test:** `tests/saves/test_old_exits.py`.
 
-A `return` in a last superstep leaves no trace in such a save, nor one that hidden inner loops make up for exactly. The manual says so.
+A `return` in a last superstep leaves no trace in such a save, nor one that hidden inner loops make up for exactly. So a finished loop must also [have no `return`](../refusing-in-calm-runs.md#old-saves).

@@ -103,5 +103,5 @@ and nothing else in the record leads to it. The variables get placeholders, so a
 - Variables with `_`, and what a library keeps in compiled code or in its globals, are lost in silence. That is the rule in the manual.
 - A private attribute of a library's object that has no pickle is left for the library to make again.
 - In a module that a loop imports, one compiled object that is replaced by another of its type goes unnoticed.
-- A resting object that changes and changes back between two full surveys is not noticed. It matters only if that first happens after its loop's third run, and a save falls later in the same outer superstep.
+- Without the kernel's report of writes, a large read-only array that changes and changes back between two full surveys is not noticed. The program has then broken its own promise.
 - A survey holds the objects that it has seen until the next. So a file that is dropped without `close()` within a superstep is flushed up to one superstep later.

@@ -16,5 +16,5 @@ forbidden, and for dicts, the cost remains, and a warning names the variable. `m
 
 **Test.** `test_an_accumulator_that_is_cleared_after_its_loop_is_restored` in `tests/languages/test_python_objects.py`.
 
-**Also.** A large array that is read-only at every look, and is changed and changed back between two full ones, would still pass
-unseen.
+**Also.** An array that was read-only at every look was trusted, although a view of it may be writeable. Now a small one is read, and the kernel reports on a large one.
+Only without that report does the flag count. The one other way is to read all of it at each inner loop, at the 240 ms above, and the manual offers the flag as the program's promise that spares this.

@@ -1,7 +1,5 @@
 # Polder keeps dropped Python objects alive, so `out = None` does not close a GeoTIFF and a `WeakSet` keeps dead agents
 
-**Open.** The two reported programs are mended, but not a loop that drops a whole tuple.
-
 **Found by** independent testing of the clients, by a model.
 
 **How it showed.** With no fault, `out = None` did not close a GeoTIFF, and a `WeakSet` kept agents that had been popped from
@@ -15,10 +13,13 @@ their list.
 A list or a dict takes no weak reference, so the binding wraps the deallocators of those two types (`container_tokens.cpp`).
 Python 3.14 also keeps each value that a restore overwrites in a frame, so the restore drops those.
 
-**Still open.** An array, a closure or a class with its own pickle is needed alive by the save. So is a tuple: `zip` and `items` fill
-theirs anew once nobody else holds it. If a loop drops such a holder as a whole, its members live until the outermost loop ends.
+Tuples and cells have such tokens too, and a function with a closure has a weak reference. A tuple is held weakly only if it holds such an object, so that keys of numbers stay as they are.
+`zip` and `items` fill their tuple anew once nobody else holds it, which had ruled tuples out. So the token knows the first 32 members, and counts as ended once one differs.
 
-**Cost.** One token for each such object, and a look-up in a table at the end of every list and dict.
+**Outside the contract.** An array, a `deque` or a class with its own pickle is needed alive by the save, and so keeps its members alive until the outermost loop ends. Python's language reference lets an implementation put off the end of any object.
+So a result that depends on that moment is not deterministic, which the second of the four rules excludes. A refusal would have to tell a member that only Polder holds from one that a `_` name holds, and would come at a save and not in each run.
 
-**Test.** `test_an_object_ends_when_the_program_drops_it`, whose last case is expected to fail, and
+**Cost.** One token for each such object, and a look-up in a table at the end of every list, dict, tuple and cell.
+
+**Test.** `test_an_object_ends_when_the_program_drops_it` and
 `test_a_file_that_a_superstep_drops_is_written_at_once` in `tests/languages/test_python_objects.py`.

@@ -3,6 +3,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "holding.hpp"
+
 namespace polder::python {
 namespace {
 
@@ -16,13 +18,21 @@ PyInterpreterState* interpreter = nullptr;  // others may have locks of their ow
 template <PyTypeObject* kType>
 destructor own_deallocator = nullptr;
 
+void note_end(PyObject* container) {
+  if (PyInterpreterState_Get() != interpreter) return;
+  if (const auto known = tokens.extract(container)) known.mapped()->has_ended = true;
+}
+
+void deallocate_cell(PyObject* cell) {
+  note_end(cell);
+  own_deallocator<&PyCell_Type>(cell);
+}
+
 // The trashcan bounds the recursion through nested containers. Only a type's present deallocator
 // may use it.
 template <PyTypeObject* kType>
 void deallocate(PyObject* container) {
-  if (PyInterpreterState_Get() == interpreter) {
-    if (const auto known = tokens.extract(container)) known.mapped()->has_ended = true;
-  }
+  note_end(container);
   PyObject_GC_UnTrack(container);
   Py_TRASHCAN_BEGIN(container, deallocate<kType>);
   own_deallocator<kType>(container);
@@ -32,6 +42,7 @@ void deallocate(PyObject* container) {
 void deallocate_token(PyObject* self) {
   const auto& token = *reinterpret_cast<ContainerToken*>(self);
   if (!token.has_ended) tokens.erase(token.container);
+  delete token.members;
   PyObject_Free(self);
   Py_DECREF(token_type);
 }
@@ -43,18 +54,34 @@ void set_up() {
   interpreter = PyInterpreterState_Get();
   own_deallocator<& PyList_Type> = std::exchange(PyList_Type.tp_dealloc, deallocate<&PyList_Type>);
   own_deallocator<& PyDict_Type> = std::exchange(PyDict_Type.tp_dealloc, deallocate<&PyDict_Type>);
+  own_deallocator<& PyTuple_Type> =
+      std::exchange(PyTuple_Type.tp_dealloc, deallocate<&PyTuple_Type>);
+  own_deallocator<& PyCell_Type> = std::exchange(PyCell_Type.tp_dealloc, deallocate_cell);
 }
 
 }  // namespace
 
-py::object token_for_container(py::handle container) {
+bool ContainerToken::lives() const {
+  if (has_ended || Py_REFCNT(container) == 0) return false;
+  for (std::size_t at = 0; members != nullptr && at < members->size(); ++at) {
+    const Member& member = (*members)[at];
+    if (PyTuple_GET_ITEM(container, at) != (member.token ? resolved(member.token) : member.address))
+      return false;
+  }
+  return true;
+}
+
+py::object token_for_container(py::handle container, std::vector<Member> members) {
   if (token_type == nullptr) set_up();
-  if (const auto known = tokens.find(container.ptr()); known != tokens.end())
-    return py::reinterpret_borrow<py::object>(&known->second->head);
+  if (const auto known = tokens.find(container.ptr()); known != tokens.end()) {
+    if (known->second->lives()) return py::reinterpret_borrow<py::object>(&known->second->head);
+    note_end(container.ptr());
+  }
   ContainerToken* const token = PyObject_New(ContainerToken, token_type);
   if (token == nullptr) throw py::error_already_set();
   token->container = container.ptr();
   token->has_ended = false;
+  token->members = members.empty() ? nullptr : new std::vector(std::move(members));
   tokens[container.ptr()] = token;
   return py::reinterpret_steal<py::object>(&token->head);
 }

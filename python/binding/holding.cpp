@@ -42,7 +42,7 @@ py::object token_for(py::handle object) {
 
 PyObject* resolved(py::handle held) {
   if (const ContainerToken* token = as_container_token(held))
-    return token->has_ended || Py_REFCNT(token->container) == 0 ? held.ptr() : token->container;
+    return token->lives() ? token->container : held.ptr();
   const Token* token = as_token(held);
   if (token == nullptr) return held.ptr();
   PyObject* const object = token->reference.wr_object;

@@ -3,9 +3,12 @@
 
 #include <pybind11/pybind11.h>
 
+#include <algorithm>
+#include <span>
 #include <unordered_map>
 #include <utility>
 
+#include "container_tokens.hpp"
 #include "holding.hpp"
 
 namespace polder::python {
@@ -50,8 +53,15 @@ class ObjectKinds {
 
   // The object, or its token.
   py::object hold(py::handle object) {
-    return type(Py_TYPE(object.ptr())).is_held_weakly ? token_for(object)
-                                                      : py::reinterpret_borrow<py::object>(object);
+    if (!is_held_weakly(object.ptr())) return py::reinterpret_borrow<py::object>(object);
+    if (!PyTuple_Check(object.ptr())) return token_for(object);
+    std::vector<Member> members;
+    for (PyObject* item : items_of(object.ptr())) {
+      const bool has_token = !PyTuple_Check(item) && is_held_weakly(item);
+      members.push_back({item, has_token ? token_for(item) : py::object()});
+      if (members.size() == kMostMembers) break;
+    }
+    return token_for_container(object, std::move(members));
   }
 
   // Of a module with these names: whether it is the program's own, and whether its frames count.
@@ -76,6 +86,23 @@ class ObjectKinds {
     bool is_programs = false;
     bool has_variables = false;
   };
+
+  static constexpr std::size_t kMostMembers = 32;
+  static constexpr int kDeepestTuple = 3;
+
+  static std::span<PyObject* const> items_of(PyObject* tuple) {
+    return {PySequence_Fast_ITEMS(tuple), static_cast<std::size_t>(PyTuple_GET_SIZE(tuple))};
+  }
+
+  // A tuple or a function only if it would keep such an object alive. Others may serve as keys.
+  bool is_held_weakly(PyObject* object, int depth = 0) {
+    if (!type(Py_TYPE(object)).is_held_weakly) return false;
+    if (PyFunction_Check(object)) return PyFunction_GET_CLOSURE(object) != nullptr;
+    if (!PyTuple_Check(object)) return true;
+    return depth < kDeepestTuple && std::ranges::any_of(items_of(object), [&](PyObject* item) {
+             return item != nullptr && is_held_weakly(item, depth + 1);
+           });
+  }
 
   const Type& find(PyTypeObject* type) {
     if (const auto known = types_.find(type); known != types_.end()) return known->second;

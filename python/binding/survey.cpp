@@ -68,8 +68,12 @@ bool is_untouched(const Survey::Entry& entry, const WriteWatch& writes) {
   const std::span cells = entry.own_cells();
   if (cells.empty()) return false;
   const auto array = py::reinterpret_borrow<py::array>(entry.object);
-  return digest_of_form(array) == entry.form_digest &&
-         (!array.writeable() || (array.owndata() && writes.is_unwritten(cells)));
+  if (digest_of_form(array) != entry.form_digest) return false;
+  // A read-only array may have a view that is not. Its flag counts only where nothing else is
+  // quick.
+  if (cells.size() >= kLeastBytesForKernel && !(array.owndata() && writes.is_available()))
+    return !array.writeable();
+  return array.owndata() && writes.is_unwritten(cells);
 }
 
 }  // namespace

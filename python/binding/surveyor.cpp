@@ -12,8 +12,6 @@ constexpr int kShareOfTime = 100;
 constexpr std::chrono::seconds kMostTimeSaved{5};
 constexpr std::chrono::seconds kNoticeable{5};
 
-constexpr std::size_t kLeastBytesForKernel = 256 << 10;
-
 // In about nanoseconds.
 constexpr std::size_t kHeaviestWatched = 2'000;
 constexpr std::size_t kAllWatched = 10'000;

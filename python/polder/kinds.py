@@ -126,9 +126,11 @@ def has_attributes(cls: Any) -> bool:
 
 def is_held_weakly(cls: type) -> bool:
     """Whether a save can do without an object that has ended since a survey saw it."""
-    if cls in (list, dict, set):
+    if cls in (list, dict, set, tuple, types.CellType, types.FunctionType):
         return True
     kind = kind_of(cls)
+    if kind == PLAIN and compiled_base(cls) is tuple:
+        return not cls.__dictoffset__ and "_fields" in vars(cls)
     if not cls.__weakrefoffset__ or str(cls.__module__).startswith("polder"):
         return False
     if kind == PLAIN:

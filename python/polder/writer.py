@@ -140,7 +140,11 @@ class Writer(pickle.Pickler):
             return ("lost", thing._what) if cls is Lost else ("worker", None)
         if cls in weakref.ProxyTypes:  # which passes every question on
             return None
-        if issubclass(cls, _CODE) and thing.__module__ != "__main__" and constants.has_name(thing):
+        if (
+            isinstance(thing, _CODE)
+            and thing.__module__ != "__main__"
+            and constants.has_name(thing)
+        ):
             return None
         constant = self._constant(thing, entry)
         why = "" if constant else self._why_lost(thing, cls, entry)
@@ -179,7 +183,7 @@ class Writer(pickle.Pickler):
         return NO_PLACE if entry and objects.has_place(entry) else NO_WAY
 
     def _can_be_made(self, thing: Any, cls: Any, entry: Optional[_core.Entry]) -> bool:
-        if issubclass(cls, _CODE):
+        if issubclass(cls, (*_CODE, types.CellType)):
             return _is_array_type(thing) and self._is_kept(thing._type_)
         if entry and cls in _CONTAINERS:
             return not self._has_lost_key(entry)

@@ -358,6 +358,47 @@ def test_an_accumulator_that_is_cleared_after_its_loop_is_restored(stop_and_resu
     assert (result.status, result.stdout) == (0, "[0, 2]\n" * 2), result.stderr
 
 
+def test_so_it_is_if_it_is_read_only_at_every_boundary(stop_and_resume):
+    body = """
+        table, flux, totals = np.ones(2**24), np.zeros(10_000), []
+        _cells = flux[:]
+        flux.flags.writeable = False
+        for year in job.supersteps(12):
+            for step in job.supersteps(2):
+                _cells += year.number == 11
+            totals.append(int(flux[0]))
+            _cells[:] = 0
+            if year.number < 11:
+                continue
+    """
+    end = "        job.print(totals[-2:])"
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
+    assert (result.status, result.stdout) == (0, "[0, 2]\n" * 2), result.stderr
+
+
+def test_tuples_that_have_ended_or_were_filled_anew_come_back(stop_and_resume):
+    """The save needs the values of the outer superstep's start, which it has dropped since."""
+    body = """
+        class Cell:
+            def __init__(self, level):
+                self.level = level
+
+        pair, seen = (Cell(0), [0]), []
+        for year in job.supersteps(3):
+            level, pair = pair[0].level + pair[1][0], None
+            for row in zip(map(Cell, range(5)), ([level] for _ in range(5))):
+                for step in job.once():
+                    seen.append(row[0].level + row[1][0])
+            del row
+            pair = Cell(level + 1), [year.number]
+            if year.number < 2:
+                continue
+    """
+    end = "        job.print(sum(seen))"
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
+    assert (result.status, result.stdout) == (0, "50\n" * 2), result.stderr
+
+
 def test_slow_looks_leave_no_doubt_of_an_early_change_before_a_return():
     """One look at the file takes so long that no time is left for more."""
     source = """
@@ -416,15 +457,16 @@ def test_what_a_stencils_callback_changes_in_a_loop_is_restored(stop_and_resume)
         ("pass", "herd = None", "[3, 3, 3, 0]"),
         ("herd = herd[1:]", "pass", "[2, 1, 0, 0]"),
         ("herd = {0: {*herd}} if step.number == 0 else None", "pass", "[3, 0, 0, 0]"),
-        pytest.param(
-            *("herd = tuple(herd[1:])", "pass", "[2, 1, 0, 0]"),
-            marks=pytest.mark.xfail(strict=True, reason="a survey holds a tuple that was dropped"),
-        ),
+        ("herd = tuple(herd[1:])", "pass", "[2, 1, 0, 0]"),
+        ("herd = ((0, Pair(herd, 1)),) if step.number == 0 else None", "pass", "[3, 0, 0, 0]"),
+        ("herd = (lambda it: lambda: it)(herd) if step.number == 0 else 0", "pass", "[3, 0, 0, 0]"),
     ],
 )
 def test_an_object_ends_when_the_program_drops_it(run_script, inside, after, printed):
     body = f"""
-        import weakref
+        import collections, weakref
+
+        Pair = collections.namedtuple("Pair", "one other")
 
         class Animal:
             pass

@@ -177,6 +177,20 @@ def test_a_save_of_0_4_0_fits_an_allocatable_that_is_also_kept_as_cells(start_jo
     assert result.status == 0, result.stderr
 
 
+def test_an_older_save_of_an_allocatable_of_a_derived_type_needs_consent(start_job, tmp_path):
+    """It holds the array as plain cells, which cannot show a swap."""
+    shutil.unpack_archive(ROOT / "tests/languages/herd-of-40150740.tar.xz", tmp_path)
+    build(tmp_path, tmp_path / "herd.F90")
+
+    def resume(consent=""):
+        options, prefix = f"--shape 1 --accept-changed-program {consent}", ["env", "-C", tmp_path]
+        return start_job(options, "./a", directory=tmp_path / "job", prefix=prefix).finish()
+
+    result = resume()
+    assert result.status == 1 and "swapped a kept allocatable" in result.stderr, result
+    assert resume("--accept-incomplete-save").stdout == "1000 1000 2000 3000 bca\n"
+
+
 def test_the_example(start_job, tmp_path):
     plate = np.zeros((130, 130))
     for _ in range(500):

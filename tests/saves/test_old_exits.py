@@ -83,6 +83,15 @@ def test_inner_loops_do_not_cover_up_an_exit(resume, tmp_path):
     assert resume("", ACCEPT, *PYTHON, "model.py").stdout == "1000\n"
 
 
+@pytest.mark.skipif(bool(SANITIZER), reason="the save names the interpreter as its program")
+def test_an_older_save_with_a_file_that_a_library_held_needs_consent(resume, tmp_path):
+    """Its program kept `rows.gz` open. The one beside it has followed the remedy."""
+    shutil.unpack_archive(Path(__file__).parent / "gzip-of-40150740.tar.xz", tmp_path)
+    result = resume("", "", *PYTHON, "model.py")
+    assert result.status == 1 and "/rows.gz' open when an earlier release" in result.stderr, result
+    assert resume("", ACCEPT, *PYTHON, "model.py").stdout == "1000\n"
+
+
 def test_a_command_before_a_break_is_left_out_once_the_loop_is_ended(resume, tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "command-of-0.3.0.tar.xz", tmp_path)
     (tmp_path / "note.txt").write_text("newer")

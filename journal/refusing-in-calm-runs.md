@@ -29,7 +29,7 @@ The search of Python's objects runs only if a new file stays open, and outside s
 - To refuse every bare descriptor of the executable would refuse the program's own tables and logs, which restarts handle.
 - Its format shows in the file: the first bytes of netCDF, HDF5 and zip, and the endings of compressed files. That is checked at the boundary, and also catches a descriptor that the program has handed to `gzdopen`.
 
-What remains is a static library with a format of its own. Its buffer is a variable of the executable that outlives a superstep and is not kept. Nothing tells it from the program's own, and the first of the four rules covers both. `polder check` compares the files.
+What remains is a static library with a format of its own, or one that writes such a format through a descriptor that the program or `os.open` has given it. Its buffer is a variable of the executable that outlives a superstep and is not kept. Nothing tells it from the program's own, and the first of the four rules covers both. `polder check` compares the files.
 
 **The remedy had a bug of its own.** A dataset that each superstep opens, and extends at `len(time)`, got its records twice after a crash, as did a zip file in mode `a`. The replay found the later records. The test of the remedy showed that, and it belongs to [a rank's own files](own-files.md).
 

@@ -97,3 +97,18 @@ def test_drawn_turns_are_refused_as_the_manual_says(calmly, seed):  # noqa: F811
     result = calmly(TURNS % turns, shape=2)
     assert result.status == is_refused(turns), (turns, result)
     assert ("several ranks write" in result.stderr) == is_refused(turns)
+
+
+def test_a_log_that_is_extended_by_a_seek_counts_too(calmly):  # noqa: F811
+    body = """
+        import os
+        for step in job.supersteps(4):
+            if (step.number, job.rank) == (2, 0):
+                os.rename("log", "log.1")
+            elif job.rank == step.number % 2:
+                with open(os.open("log", os.O_WRONLY | os.O_CREAT), "w") as _log:
+                    _log.seek(0, os.SEEK_END)
+                    _log.write("a row")
+    """
+    result = calmly(body, shape=2)
+    assert result.status == 1 and "begun anew" in result.stderr, result

@@ -70,7 +70,8 @@ bool SharedLogs::is_begun_anew(const std::string& name) const {
         !renamed_.contains(name))
       continue;
     for (const auto& [appender, note] : notes) {
-      if (note.has_appended && (appender != renamer || renamer.rank != worker_.rank) &&
+      const bool has_added = note.has_appended || note.last_append.number != 0;
+      if (has_added && (appender != renamer || renamer.rank != worker_.rank) &&
           precedes_or_is_own(appender.rank, note.first, renamer.rank, *rename.replaced))
         return true;
     }
@@ -95,7 +96,7 @@ bool SharedLogs::is_held_beside_another(const std::string& name) const {
 }
 
 void SharedLogs::note_append(const std::string& name) {
-  if (const auto stamp = stamp_of(name); stamp && !stamp->is_file()) return;
+  if (const auto stamp = stamp_of(name); !run_.is_protected || (stamp && !stamp->is_file())) return;
   join(name);
   const bool is_news = appended_.insert(name).second || renamed_.contains(name);
   if (is_news && !worker_.is_on_way_back && has(name, kRenamed) && has(name, kSeveralRanks) &&

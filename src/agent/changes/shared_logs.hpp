@@ -15,7 +15,7 @@ class SharedLogs {
   SharedLogs(const Run& run, const Execution& worker, NotebookFor notebook_for)
       : run_(run), worker_(worker), notebook_for_(std::move(notebook_for)) {}
 
-  // Before the change.
+  // Before the change, or after one that has appended by a seek, as Fortran does.
   void note_append(const std::string& name);
   void note_rename(const std::string& name);
 

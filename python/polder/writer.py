@@ -218,7 +218,9 @@ class Writer(pickle.Pickler):
         if entry and entry.kind == kinds.FILE:
             return any(entry.items()[1:])
         if entry and (
-            kinds.is_made_from_survey(cls) or issubclass(cls, (weakref.ref, *kinds.VIEWS_OF_DICTS))
+            kinds.is_made_from_survey(cls)
+            or kinds.compiled_base(cls) is tuple
+            or issubclass(cls, (weakref.ref, *kinds.VIEWS_OF_DICTS))
         ):
             return True
         return issubclass(cls, types.ModuleType) or constants.has_pickle(thing)

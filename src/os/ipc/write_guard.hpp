@@ -40,12 +40,6 @@ inline bool has_begun(const char* path) {
          reinterpret_cast<bool (*)(const struct stat*)>(ask)(&file);
 }
 
-// How often this process has opened a file so that it could write.
-inline std::uint64_t openings_to_write() {
-  static void* const ask = ::dlsym(RTLD_DEFAULT, "polder_openings_to_write");
-  return ask != nullptr ? reinterpret_cast<std::uint64_t (*)()>(ask)() : 0;
-}
-
 // The code that has opened it for writing, or the original of a `dup`. Null if that was not heard.
 inline const void* opener_of(int descriptor) {
   void* const ask = ::dlsym(RTLD_DEFAULT, "polder_opener_of");

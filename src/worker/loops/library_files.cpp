@@ -34,6 +34,11 @@ constexpr std::array kKnownOpeners{"libpython", "libstdc++", "libgfortran", "lib
 
 core::FindLibrary library_of_binding = nullptr;
 
+std::uint64_t openings_to_write() {
+  static void* const ask = ::dlsym(RTLD_DEFAULT, "polder_openings_to_write");
+  return ask != nullptr ? reinterpret_cast<std::uint64_t (*)()>(ask)() : 0;
+}
+
 const void* file_with(const void* code) {
   Dl_info found{};
   return ::dladdr(code, &found) != 0 ? found.dli_fbase : nullptr;

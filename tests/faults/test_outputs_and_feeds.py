@@ -52,7 +52,10 @@ def test_an_observed_database_may_change(model):
 
 SETTINGS = {
     "written back": "RATE = int(open('a.toml').read(1)); open('a.toml', 'a').write('#')",
-    "a+": "RATE = int(os.pread(os.open('a.toml', os.O_RDWR | os.O_APPEND), 1, 0))",
+    "a+": (
+        "_file = os.open('a.toml', os.O_RDWR | os.O_APPEND)\n"
+        "RATE = int(os.pread(_file, 1, 0)); os.close(_file)"
+    ),
     "defaults": (
         "os.path.exists('a.toml') or open('a.toml', 'w').write('1')\n"
         "RATE = int(open('a.toml').read() or 1)"

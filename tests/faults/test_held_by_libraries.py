@@ -118,7 +118,6 @@ def test_a_compressed_log_may_be_opened_for_each_row(interrupt, tmp_path, restar
     assert gzip.decompress((tmp_path / "out/rows").read_bytes()).decode() == ROWS
 
 
-@pytest.mark.xfail(strict=False, reason="a replay finds the later records, and adds to them")
 @pytest.mark.parametrize("restart", ["crash", "resume"])
 def test_a_file_may_be_opened_for_each_record(interrupt, tmp_path, restart):  # noqa: F811
     record = """with netCDF4.Dataset("series", "a") as _data, zipfile.ZipFile("zip", "a") as _zip:

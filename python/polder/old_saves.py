@@ -45,7 +45,7 @@ def stored_by(statement: ForStatement, frame: FrameType) -> list[str]:
 
 
 def _with_inner_code(pairs: Iterator[Any]) -> Iterator[Any]:
-    """Each instruction and its successor, with the uses of globals in comprehensions and lambdas."""
+    """Each instruction and its successor, with the globals of comprehensions and lambdas."""
     for each, following in pairs:
         yield each, following
         if isinstance(each.argval, CodeType):

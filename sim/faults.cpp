@@ -76,8 +76,10 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
     slow_down(victim);
     return true;
   }
+  if (kind == kStorageStall) return stall_storage();
   if (kind == kHungDisk) {
-    victim.host().disk.hung_until = world_.clock.now() + world_.random.between(4s, 20s);
+    Time& until = victim.host().disk.hung_until;
+    until = std::max(until, world_.clock.now() + world_.random.between(4s, 20s));
     return true;
   }
   if (kind <= kBriefCut || kind == kCutPod) return inflict_mild(kind, victim);
@@ -157,6 +159,13 @@ bool Faults::slow_links(Agent& victim) {
   for (Agent* other : some_of(world_.living())) {
     if (other != &victim) world_.network.congest(victim.host(), other->host(), calm_from_);
   }
+  return true;
+}
+
+bool Faults::stall_storage() {
+  if (!world_.settings.protect || !is_all_well() || world_.clock.now() < calm_from_) return false;
+  calm_from_ = world_.clock.now() + 34s;
+  for (Host& host : world_.hosts) host.disk.hung_until = calm_from_ + world_.random.up_to(2s);
   return true;
 }
 

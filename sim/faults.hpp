@@ -30,6 +30,7 @@ class Faults : public Observer {
   bool drain_several(Agent& victim);
   bool slow_links(Agent& victim);
   bool cut_partly(Agent& victim);
+  bool stall_storage();
   bool sicken(Agent& victim);
   bool may_pass_for_the_jobs(const Agent& victim, Pod pod, Ailment ailment);
   void cure();

@@ -126,6 +126,13 @@ void add_hung_disk(Scenario& scenario, std::uint64_t seed) {
   scenario.faults.insert(place, {dies ? kDeadDisk : kHungDisk, from});
 }
 
+void add_storage_stall(Scenario& scenario, std::uint64_t seed) {
+  Random random(mix(seed, 32));
+  if (!scenario.settings.protect || scenario.settings.lone || !random.percent(3)) return;
+  const auto place = std::next(scenario.faults.begin(), random.below(scenario.faults.size()));
+  scenario.faults.insert(place, {kStorageStall, place->from});
+}
+
 void add_sickness(Scenario& scenario, std::uint64_t seed) {
   Random random(mix(seed, 9));
   scenario.settings.hung_after = 25s;  // longer than a hung disk holds a worker up
@@ -142,19 +149,33 @@ bool hits_machines_singly(FaultKind kind) {
 }
 
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{"pause",          "store outage",
-                              "brief cut",      "slow-down",
-                              "hung disk",      "killed worker",
-                              "crash",          "crash in every pod",
-                              "freeze",         "machine cut",
-                              "pod cut",        "drain",
-                              "several drains", "slow links",
-                              "sick machine",   "partial cut",
-                              "overload",       "stop",
-                              "power cut",      "long cut",
-                              "broken link",    "crash of neighbours",
-                              "crash of a pod", "full disk",
-                              "dead disk",      "corrupt disk"};
+  constexpr std::array kNames{"pause",
+                              "store outage",
+                              "brief cut",
+                              "slow-down",
+                              "storage stall",
+                              "hung disk",
+                              "killed worker",
+                              "crash",
+                              "crash in every pod",
+                              "freeze",
+                              "machine cut",
+                              "pod cut",
+                              "drain",
+                              "several drains",
+                              "slow links",
+                              "sick machine",
+                              "partial cut",
+                              "overload",
+                              "stop",
+                              "power cut",
+                              "long cut",
+                              "broken link",
+                              "crash of neighbours",
+                              "crash of a pod",
+                              "full disk",
+                              "dead disk",
+                              "corrupt disk"};
   return kNames.at(index(kind));
 }
 
@@ -190,6 +211,7 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   add_bad_links(scenario, seed);
   add_partial_cut(scenario, seed);
   add_hung_disk(scenario, seed);
+  add_storage_stall(scenario, seed);
   add_sickness(scenario, seed);
   // So that short logs of observed values travel in several parts too.
   if (mix(seed, 64) % 2 == 0) scenario.settings.observed_part_bytes = 1024;

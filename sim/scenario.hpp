@@ -13,8 +13,9 @@ enum class FaultKind : std::uint8_t {
   kPause,
   kStoreOutage,
   kBriefCut,
-  kSlowDown,  // for good, so that a spare may take over
-  kHungDisk,  // for less than an agent waits
+  kSlowDown,      // for good, so that a spare may take over
+  kStorageStall,  // of all disks, for longer than an agent waits for its own
+  kHungDisk,      // for less than an agent waits
   // These must cost no halt, while no pod has two at once.
   kKillWorker,
   kCrash,

@@ -1,6 +1,7 @@
 #include "world/agent.hpp"
 
 #include "model/codec.hpp"
+#include "protocol/membership/storage_watch.hpp"
 #include "protocol/seating.hpp"
 #include "world/world.hpp"
 
@@ -285,12 +286,21 @@ void Agent::use_disk(Action operation) {
   if (disk_queue_.size() == 1) finish_disk_operation();
 }
 
+void Agent::tell_of_standstill(Duration length) {
+  if (length <= kDiskStandsAfter) return;
+  after(kDiskStandsAfter, [this] { post(input::DiskStands{true}); });
+  for (Duration waited = kWaitForTheDisk; waited < length; waited += 1s)
+    after(waited, [this] { post(input::DiskFailed{"it has not answered", false, true}); });
+  after(length, [this] { post(input::DiskStands{false}); });
+}
+
 void Agent::finish_disk_operation() {
   if (host_.disk.is_dead) {
     for (Observer* observer : world_.observers) observer->on_use_of_a_dead_disk(host_);
-    return after(kWaitForTheDisk, [this] { post(input::DiskFailed{"it has not answered"}); });
+    return tell_of_standstill(10min);
   }
   const Duration hung = std::max(host_.disk.hung_until, world_.clock.now()) - world_.clock.now();
+  tell_of_standstill(hung);
   after(hung + world_.random.up_to(world_.weather.disk), [this] {
     disk_queue_.front()();
     disk_queue_.pop_front();

@@ -75,9 +75,13 @@ class Agent {
   void carry_out(effect::DeliverResults& due) { post(input::ResultsDelivered{due.save.point}); }
   void carry_out(effect::Note&) {}
   void carry_out(effect::Exit&);
+  void carry_out(effect::TryDisk&) {
+    use_disk([] {});
+  }
 
   void use_disk(Action operation);
   void finish_disk_operation();
+  void tell_of_standstill(Duration length);
 
   World& world_;
   Host& host_;

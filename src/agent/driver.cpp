@@ -19,6 +19,7 @@
 #include "os/process/thread_time.hpp"
 #include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/ownership.hpp"
+#include "protocol/membership/storage_watch.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/store/store_letters.hpp"
@@ -183,7 +184,8 @@ std::optional<Ending> Driver::run() {
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
     has_written_all_ = has_noted_lines && signals().kill;
     publish(clock());
-    if (const auto hang = find_hung_disk(options_.settings.cut_off)) abandon_disk(*hang);
+    if (const auto hang = describe_hang(options_, disk_standstill(), options_.settings.cut_off))
+      abandon_disk(*hang);
   }
   if (const auto why = disk_.failure_to_save();
       why && ending_ && ending_->in_memory > ending_->job_save) {
@@ -196,11 +198,18 @@ std::optional<Ending> Driver::run() {
   return ending_;
 }
 
-std::optional<std::string> Driver::find_hung_disk(Duration grace) {
+Duration Driver::disk_standstill() {
   const Time now = clock();
-  const Duration standstill =
-      std::max({disk_.standstill(now), causes_.standstill(now), inputs_.disk_standstill(now)});
-  return describe_hang(options_, standstill, grace);
+  return std::max({disk_.standstill(now), causes_.standstill(now), inputs_.disk_standstill(now)});
+}
+
+void Driver::watch_disk() {
+  const Duration standstill = disk_standstill();
+  const bool stands = standstill > kDiskStandsAfter;
+  if (machine_ && std::exchange(does_disk_stand_, stands) != stands)
+    on_input(input::DiskStands{stands});
+  if (const auto hang = describe_hang(options_, standstill, {}))
+    on_input(input::DiskFailed{*hang, disk_.is_in_archive() || causes_.is_in_archive(), true});
 }
 
 // The disk's thread cannot be ended, and may yet wake, so nothing that it uses may be destroyed.
@@ -340,8 +349,7 @@ void Driver::on_turn() {
   }
   if (const auto bytes = machine_ ? memory_watch_.weigh(*machine_, clock()) : std::nullopt)
     on_input(input::Weighed{*bytes});
-  if (const auto hang = find_hung_disk({}))
-    on_input(input::DiskFailed{*hang, disk_.is_in_archive() || causes_.is_in_archive()});
+  watch_disk();
   workers_.tick(clock());
   if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
   inputs_.tell_of_changes();
@@ -414,6 +422,7 @@ void Driver::publish(Time now) {
   report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
   report.has_files_to_write = exit_began_ && !has_written_all_;
   if (machine_) report.status = machine_->status();
+  if (report.status.storage_stalls) report.holdup = kStorageStalls;
   if (report.status.job && !exit_began_) output_.note_start(*report.status.job, false);
   if (results_) results_->follow(report.status);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
@@ -513,7 +522,7 @@ void Driver::perform(effect::ChooseKeepers effect) {
 void Driver::perform(effect::Note effect) {
   has_news_ = true;
   if (effect.kind == "fault" || effect.kind == "slow" || effect.kind == "rollback" ||
-      effect.kind == "void")
+      effect.kind == "void" || effect.kind == "storage")
     reporter_.say(effect.text);
   reporter_.record(std::move(effect), self_.member.name);
 }

@@ -45,7 +45,8 @@ class Driver {
   const std::string& sickness() const { return sickness_; }  // as in effect::Exit
 
  private:
-  std::optional<std::string> find_hung_disk(Duration grace);
+  Duration disk_standstill();
+  void watch_disk();
   [[noreturn]] void abandon_disk(const std::string& why);
   std::vector<std::string> elders() const;
   void connect();
@@ -119,9 +120,10 @@ class Driver {
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;
-  bool has_news_ = true;    // the status has changed in a way that should show at once
-  ProbeTime probe_time_{};  // as the protocol knows it
-  Duration unjoined_{};     // counted in turns, so that a pause adds nothing
+  bool does_disk_stand_ = false;  // as the protocol last heard
+  bool has_news_ = true;          // the status has changed in a way that should show at once
+  ProbeTime probe_time_{};        // as the protocol knows it
+  Duration unjoined_{};           // counted in turns, so that a pause adds nothing
   Time published_;
   Time report_due_;
   std::optional<Time> exit_began_;

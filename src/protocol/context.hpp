@@ -59,6 +59,9 @@ struct Context {
   std::string disk_failure;  // the first. No later write counts
   std::string sickness;      // for which it gives up its seats
 
+  bool storage_stalls = false;  // these two by the StorageWatch
+  Time excused_until = now;
+
   // Something changed that others should hear of before the next heartbeat.
   bool stirred = false;
 
@@ -70,6 +73,12 @@ struct Context {
   void conclude(Outcome outcome, std::string reason) {
     if (!verdict) verdict = Ending{outcome, std::move(reason)};
   }
+  // For a wait that has lasted too long. Call it for as long as that is so.
+  void time_out(std::string reason) {
+    if (!is_excused()) conclude(Outcome::kHalted, std::move(reason));
+  }
+  // Saves, the control store and workers may all be waiting for shared storage, or catching up.
+  bool is_excused() const { return now < excused_until; }
   void conclude_failed(const from_worker::Fail& failure) {
     if (verdict) return;
     verdict = {Outcome::kFailed, failure.message};

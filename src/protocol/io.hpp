@@ -113,6 +113,12 @@ struct Spilled {
 struct DiskFailed {
   std::string reason;
   bool is_of_archive = false;  // so no other machine would do better
+  bool has_hung = false;       // and may yet wake. This is said again for as long as it hangs
+};
+
+// Whether its task has got no further for kDiskStandsAfter.
+struct DiskStands {
+  bool stands = false;
 };
 
 // The answer to Print, in the same order: all its lines are written.
@@ -151,14 +157,13 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input =
-    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                 input::StoreExamined, input::FileWritten, input::RecordWritten,
-                 input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-                 input::Printed, input::PrintFailed, input::Probed, input::Weighed,
-                 input::StopAsked, input::DrainAsked, input::Flowing, input::Stalled,
-                 input::MustGoBack, input::ResultsDelivered, input::EntrySet, input::FileChanged>;
+using Input = std::variant<
+    input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded, input::StoreChanged,
+    input::StoreListed, input::StoreAnswered, input::StoreExamined, input::FileWritten,
+    input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
+    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
+    input::DrainAsked, input::Flowing, input::Stalled, input::MustGoBack, input::ResultsDelivered,
+    input::EntrySet, input::FileChanged, input::DiskStands>;
 
 namespace effect {
 
@@ -269,12 +274,16 @@ struct Exit {
   std::string sickness;                    // if it should be kept out for a while
 };
 
+// Gives the disk, and the archive, a task that only shows whether they answer.
+struct TryDisk {};
+
 }  // namespace effect
 
 using Effect =
     std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::TellWorker,
                  effect::Transact, effect::ListStore, effect::ChooseKeepers, effect::WriteFile,
                  effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::WriteCauses,
-                 effect::Spill, effect::Print, effect::DeliverResults, effect::Note, effect::Exit>;
+                 effect::Spill, effect::Print, effect::DeliverResults, effect::Note, effect::Exit,
+                 effect::TryDisk>;
 
 }  // namespace polder

@@ -16,6 +16,7 @@
 #include "protocol/membership/loss_watch.hpp"
 #include "protocol/membership/offices.hpp"
 #include "protocol/membership/spare_contacts.hpp"
+#include "protocol/membership/storage_watch.hpp"
 #include "protocol/membership/store_watch.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/observations/cause_holder.hpp"
@@ -60,6 +61,7 @@ class Machine::Parts {
     Status status = status_of(context_, pod_member_ ? &*pod_member_ : nullptr, scope);
     if (const Duration left = context_.post.exclusion_left(); left > 0s && !pod_member_)
       status.exclusion = {self_.exclusion.value().reason, left};
+    status.storage_stalls = context_.storage_stalls;
     return status;
   }
 
@@ -103,6 +105,7 @@ class Machine::Parts {
   SpareContacts spare_contacts_{context_};
   OfficeBoard office_board_{context_};
   StoreWatch store_watch_;
+  StorageWatch storage_watch_{context_};
   Copier copier_{context_};
   Prefetcher prefetcher_{context_, copier_};
   FootprintTrails footprint_trails_{context_};  // which may come before its seat does
@@ -159,7 +162,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::Refused& refused) { context_.post.mark_refused(refused.address); },
           [&](input::Flowing& flowing) { context_.post.note_inflow(flowing.address); },
           [&](input::Stalled& stalled) {
-            context_.conclude(Outcome::kHalted, context_.self.name + " " + stalled.what);
+            context_.time_out(context_.self.name + " " + stalled.what);
           },
           [&](input::MustGoBack& cause) { go_back(context_, cause); },
           [&](input::WorkerSaid& said) { take(std::move(said)); },
@@ -185,6 +188,7 @@ void Machine::Parts::handle(Input input, Time now) {
             if (pod_member_) pod_member_->note_change(change);
           },
           [&](input::DiskFailed& failed) { note_failure(failed); },
+          [&](input::DiskStands& disk) { context_.post.set_disk_stands(disk.stands); },
           [&](input::Printed& printed) {
             JobDecisions& decisions = context_.decisions;
             if (printed.is_only_kept && !std::exchange(decisions.has_kept_lines, true))
@@ -426,6 +430,7 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
 }
 
 void Machine::Parts::note_failure(const input::DiskFailed& failed) {
+  if (failed.has_hung && context_.is_excused()) return;
   has_disk_failed_ = true;
   std::string what =
       fmt::format("{} cannot write to its disk: {}", context_.self.name, failed.reason);
@@ -559,8 +564,7 @@ void Machine::Parts::check_waits(const std::vector<Waits::Stall>& stalls) {
   for (const auto& [peer, kind, length] : stalls) {
     if (!is_seated(kind == Wait::Kind::kPieces ? context_.self.id : peer.id)) continue;
     if (length > cut_off && context_.post.heard_within(peer.id, 2 * kHeartbeat)) {
-      context_.conclude(
-          Outcome::kHalted,
+      context_.time_out(
           fmt::format("for {:g} s the link between {} and {} carried small messages, but not {}. "
                       "Check its MTU",
                       seconds(cut_off), context_.self.name, name_of(peer), polder::name_of(kind)));
@@ -573,17 +577,17 @@ void Machine::Parts::check_answers() {
   const Duration cut_off = context_.settings.cut_off;
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
     if (!is_seated(id)) continue;
-    context_.conclude(Outcome::kHalted,
-                      fmt::format("part of pod {} was silent for {:g} s: {} did not answer {}",
+    context_.time_out(fmt::format("part of pod {} was silent for {:g} s: {} did not answer {}",
                                   index(*context_.roster->pod_of(id)), seconds(cut_off),
                                   name_of({id}), context_.self.name));
   }
 }
 
 void Machine::Parts::check_silence() {
+  storage_watch_.think(pod_member_ && pod_member_->is_root());
   const Duration cut_off = context_.settings.cut_off;
   if (!pod_member_ && applicant_.silence() > (context_.plan ? context_.patience() : cut_off) + 1s) {
-    return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
+    return context_.time_out("this machine was cut off from the others");
   }
   context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
   check_links();

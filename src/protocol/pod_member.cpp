@@ -423,8 +423,7 @@ bool PodMember::start_workers() {
   }
   const bool is_stuck = !all && !image_store_.is_fetching() && !observations_.is_arriving();
   if (term_->restoring.held(context_.now, is_stuck) > context_.settings.cut_off) {
-    context_.conclude(Outcome::kHalted,
-                      fmt::format("no machine had the save that pod {} needs", index(pod_)));
+    context_.time_out(fmt::format("no machine had the save that pod {} needs", index(pod_)));
   }
   return all;
 }

@@ -6,6 +6,9 @@
 
 namespace polder {
 
+inline constexpr const char* kStorageStalls =
+    "most machines' storage does not answer, so the job waits for it and blames no machine";
+
 struct Context;
 class PodMember;
 
@@ -44,10 +47,11 @@ struct Status {
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
   std::uint64_t log_budget_bytes = 0;
   std::uint64_t seat_memory_bytes = 0;  // that a spare will need for its workers
-  std::optional<Exclusion> exclusion;   // while this machine is kept out
-  std::uint64_t seat_save_bytes = 0;    // and for each copy of a save
-  bool has_stencil = false;             // as in JobDecisions
-  Lease lease;                          // not in reports
+  bool storage_stalls = false;
+  std::optional<Exclusion> exclusion;  // while this machine is kept out
+  std::uint64_t seat_save_bytes = 0;   // and for each copy of a save
+  bool has_stencil = false;            // as in JobDecisions
+  Lease lease;                         // not in reports
 };
 
 // A spare has no pod member.

@@ -279,7 +279,7 @@ def test_a_machine_whose_disk_stays_hung_gives_up_its_seat(counter, is_stopped):
 
 def test_a_disk_that_hangs_in_a_removal_halts_the_job(counter, tmp_path):
     job = counter.start(
-        "--shape 1x3 --local 3 --cut-off-after 5", HELD_REMOVALS_WHILE=str(tmp_path)
+        "--shape 1x3 --local 1 --cut-off-after 5", HELD_REMOVALS_WHILE=str(tmp_path)
     )
     result = job.finish(120)
     assert result.status == 75 and "has not answered for 30 s" in result.stderr

@@ -1,8 +1,11 @@
 """A disk that hangs is noticed whatever waits for it, and changes no exit status but a halt's."""
 
+import time
+
 import pytest
 
-from faults.injuries import HALTED
+from faults.injuries import HALTED, rollbacks
+from faults.mixer import Mixer
 from local_cluster import SANITIZER, program
 from scripted import PYTHON_ENV, script
 
@@ -53,3 +56,23 @@ def test_a_job_that_finishes_while_its_archive_hangs_has_finished(start, tmp_pat
     (tmp_path / "hung").unlink()
     again = start(options, "nothing").finish()
     assert again.status == 0 and "already finished" in again.stderr
+
+
+@pytest.mark.parametrize("held", ["/job0/", "/archive"])
+def test_a_stall_of_shared_storage_is_waited_out(start_job, tmp_path, held):
+    mixer, stalled = Mixer(tmp_path / "mixer", "2x3"), tmp_path / "stalled"
+    env = {
+        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+        "HELD_SYNCS_WHILE": str(stalled),
+        "HELD_SYNCS_OF": held,
+    }
+    options = f"--shape 2x3 --local 6 --spares 1 --cut-off-after 5 --archive {tmp_path}/archive"
+    job = start_job(f"{options} --save-every job=10", *mixer.command, env=env)
+    job.wait_for(lambda status: status["saved"] >= 10)
+    stalled.touch()
+    job.wait_for(lambda status: all(machine["storage_stalls"] for machine in status["machines"]))
+    time.sleep(35)  # beyond the 30 s after which one disk alone is sick
+    stalled.unlink()
+    mixer.finish(job)
+    assert rollbacks(job.status()) == [0, 0]
+    assert "blames no machine" in job.stderr and "answers again" in job.stderr

@@ -154,6 +154,13 @@ void Disk::note_printed(Round round) {
   }
 }
 
+void Disk::perform(effect::TryDisk /*effect*/) {
+  enqueue([this] {
+    call_on_storage(directory_);
+    if (archive_) call_on_storage(watched_archive().directory());
+  });
+}
+
 void Disk::write_record(const DiskRecord& record) {
   const std::scoped_lock lock(recording_);
   if (is_closed_) return;

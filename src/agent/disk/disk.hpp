@@ -38,6 +38,7 @@ class Disk {
   void perform(effect::DeleteFile effect);
   void perform(effect::WriteRecord effect, RecordGuard guard = {});
   void perform(effect::Spill effect);
+  void perform(effect::TryDisk effect);
 
   // Writes the last record with that mark of what is printed, ahead of all effects, which may hang
   // in the archive, and even if the disk is full. It blocks. No effect may follow.

@@ -67,6 +67,7 @@ Json machine_json(const MachineStatus& machine) {
           {"root", report.status.is_root},
           {"paused", machine.paused},
           {"kept_out", kept_out},
+          {"storage_stalls", report.holdup == kStorageStalls},
           {"log_bytes", report.status.log_bytes},
           {"log_memory_bytes", report.status.log_memory_bytes},
           {"log_budget_bytes", report.status.log_budget_bytes},

@@ -145,6 +145,7 @@ std::string describe_waiting(const JobStatus& job) {
   for (const MachineStatus& machine : job.machines) {
     const AgentReport& report = machine.report;
     if (job.state == JobState::kStarting && !report.holdup.empty()) return report.holdup;
+    if (machine.live && report.holdup == kStorageStalls) return kStorageStalls;
     if (machine.live && machine.paused && report.status.pod) paused.push_back(report.member.name);
   }
   const Laggards late = laggards_of(job);

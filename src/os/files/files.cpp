@@ -153,6 +153,14 @@ void rename_durably(const fs::path& from, const fs::path& to) {
   sync_parent_of(to);
 }
 
+// A client's cache may answer a folder's sync, but no question about space.
+void call_on_storage(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  [[maybe_unused]] const auto space = std::filesystem::space(directory, ignored);
+  const Descriptor folder(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  ::fsync(folder.get());
+}
+
 void create_directories_durably(const fs::path& path) {
   fs::path made;
   for (const fs::path& name : fs::absolute(path)) {

@@ -28,6 +28,9 @@ void rename_durably(const std::filesystem::path& from, const std::filesystem::pa
 // Makes a directory and its missing parents, and syncs each into the one above.
 void create_directories_durably(const std::filesystem::path& path);
 
+// Returns once the disk or file server of that directory has answered, even with an error.
+void call_on_storage(const std::filesystem::path& directory);
+
 // A file that is mapped for as long as any of its pieces is held.
 class MappedFile {
  public:

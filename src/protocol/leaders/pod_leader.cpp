@@ -50,7 +50,8 @@ void PodLeader::think(bool sees_a_fault) {
     summary.standing = {.base = orders_.base, .condition = {.files_whole = false}};
     return pod_summaries_.publish(std::move(summary));
   }
-  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.patience()) {
+  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.patience() &&
+      !context_.is_excused()) {
     halt("is down to one machine, and no spare came");
   }
   if (!orders_.start) choose_start();

@@ -19,7 +19,7 @@ void VoterWatch::think() {
     context_.emit(effect::Note{"fault", "most of the job's voters are lost, so it waits for them"});
   }
   if (waited > context_.settings.cut_off) {
-    context_.conclude(Outcome::kHalted, "most of the job's voters were lost");
+    context_.time_out("most of the job's voters were lost");
   }
 }
 

@@ -204,8 +204,7 @@ void Directory::think() {
 
   const bool is_needed = needs_roll() || !behind_.empty();
   if (waiting_.held(context_.now, is_needed) > context_.settings.cut_off) {
-    context_.conclude(Outcome::kHalted,
-                      fmt::format("{} could not reach the control store", context_.self.name));
+    context_.time_out(fmt::format("{} could not reach the control store", context_.self.name));
   }
 }
 

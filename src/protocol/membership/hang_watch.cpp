@@ -62,7 +62,7 @@ void HangWatch::think(const Orders& orders) {
         stretch.awaited.held(context_.now, is_awaited && !orders.has_a_second_try);
     const Duration peers_took = context_.now - stretch.began - awaited;
     const Duration usual = std::max({peers_took, longest, decisions.longest_step});
-    if (awaited > std::max(*settings.hung_after, kFarLonger * usual))
+    if (awaited > std::max(*settings.hung_after, kFarLonger * usual) && !context_.is_excused())
       triage_.note_hang(*busy, position, awaited);
   }
 }

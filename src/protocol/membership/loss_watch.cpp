@@ -27,8 +27,7 @@ void watch_for_losses(Context& context) {
       if (post.unanswered(machine.id) > patience / 2) silent.push_back(machine);
     }
     if (longest <= patience || count_domains(silent) < 2) continue;
-    context.conclude(
-        Outcome::kHalted,
+    context.time_out(
         fmt::format("part of pod {} was silent for {:g} s: {} and {} did not answer {}", index(pod),
                     seconds(patience), silent[0].name, silent[1].name, context.self.name));
   }

@@ -12,7 +12,7 @@ class StoreWatch {
   void think(Context& context) {
     const Duration lost = lost_.held(context.now, context.store_health == StoreHealth::kLost);
     if (context.settings.resumes_by_itself && lost > context.settings.dead_after)
-      context.conclude(Outcome::kHalted, "the control store lost too many of its keepers");
+      context.time_out("the control store lost too many of its keepers");
   }
 
  private:

@@ -261,8 +261,7 @@ bool ViewChanger::is_search_settled() const {
 void ViewChanger::propose(const Change& change, const Save& base) {
   const bool unbroken = context_.now - std::exchange(proposed_, context_.now) < 1s;
   if (proposing_.held(context_.now, unbroken) > context_.settings.cut_off) {
-    context_.conclude(Outcome::kHalted,
-                      fmt::format("pod {} could not reach the control store", index(pod_)));
+    context_.time_out(fmt::format("pod {} could not reach the control store", index(pod_)));
   }
   if (!change.evicted.empty() || change.drained) {
     scout(kRelisting);

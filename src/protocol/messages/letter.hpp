@@ -65,8 +65,9 @@ struct Letter {
   bool has_inflow = false;          // large frames from `to` are reaching it
   bool observes = false;            // as in Post
   bool is_kept_out = false;         // the sender, for a sickness
+  bool does_disk_stand = false;     // the sender's
   POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time, last_standing,
-                has_inflow, is_kept_out, observes)
+                has_inflow, is_kept_out, observes, does_disk_stand)
 };
 
 Frame seal(const Letter& letter);

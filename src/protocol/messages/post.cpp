@@ -41,6 +41,7 @@ void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants
   letter.has_inflow = waits_.has_inflow(to.address);
   letter.observes = observes_;
   letter.is_kept_out = now_ < kept_out_until_;
+  letter.does_disk_stand = does_disk_stand_;
   Frame frame = seal(letter);
   if (to.via && lane == Lane::kStep) {
     return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
@@ -112,6 +113,7 @@ bool Post::accept(const Letter& letter) {
   sender.gone = false;
   sender.probe_time = letter.probe_time;
   sender.is_kept_out = letter.is_kept_out;
+  sender.does_disk_stand = letter.does_disk_stand;
   note_progress(sender, letter);
   return true;
 }
@@ -178,6 +180,16 @@ ProbeTime Post::probe_time_of(MachineId id) const {
 bool Post::is_kept_out(MachineId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second.is_kept_out;
+}
+
+Post::Census Post::census(Duration span) const {
+  Census census;
+  for (const auto& [id, sender] : peers_) {
+    if (!sender.heard || now_ - *sender.heard > span) continue;
+    ++census.heard;
+    census.standing += sender.does_disk_stand;
+  }
+  return census;
 }
 
 bool Post::owes_answer(MachineId id) const {

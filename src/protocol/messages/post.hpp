@@ -42,6 +42,14 @@ class Post {
   void keep_out_until(Time time) { kept_out_until_ = time; }
   Duration exclusion_left() const { return std::max(kept_out_until_, now_) - now_; }
   void set_probe_time(ProbeTime probe_time) { probe_time_ = probe_time; }
+  void set_disk_stands(bool stands) { does_disk_stand_ = stands; }
+  bool does_disk_stand() const { return does_disk_stand_; }
+
+  struct Census {
+    std::size_t heard = 0;
+    std::size_t standing = 0;  // of those, the ones whose disks stand
+  };
+  Census census(Duration span) const;
 
   // Whether anything here may rest on an observed value. Every letter says so, and so this is known
   // before any effect of such a value arrives.
@@ -95,6 +103,7 @@ class Post {
     std::uint64_t standing_missed = 0;
     ProbeTime probe_time{};
     bool is_kept_out = false;
+    bool does_disk_stand = false;
     bool gone = false;
   };
 
@@ -106,6 +115,7 @@ class Post {
   Postmark postmark_;
   ProbeTime probe_time_{};
   bool observes_ = false;
+  bool does_disk_stand_ = false;
   const Time& now_;
   std::vector<Effect>& effects_;
   Bundler bundler_;

@@ -243,8 +243,7 @@ void CauseGatherer::note_synced() {
 void CauseGatherer::halt_if_overdue(const Reminder& reminder, const std::string& who) {
   const Duration limit = 2 * context_.settings.cut_off;
   if (reminder.waited(context_.now) <= limit) return;
-  context_.conclude(Outcome::kHalted,
-                    fmt::format("for {:g} s no observed values passed between {} and {}",
+  context_.time_out(fmt::format("for {:g} s no observed values passed between {} and {}",
                                 seconds(limit), context_.self.name, who));
 }
 

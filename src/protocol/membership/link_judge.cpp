@@ -122,7 +122,9 @@ void LinkJudge::sound(const Contact& machine) {
 void LinkJudge::plead(Case& trial) {
   if (!trial.disputing.allows(context_.now, kDisputeGap)) return;
   const Roster& roster = *context_.roster;
-  for (const Member& witness : witnesses(context_, *roster.pod_of(context_.self.id), trial.peer))
+  const Pod own = *roster.pod_of(context_.self.id);
+  if (!roster.has(roster.next(own))) return;  // it has yet to take its seat
+  for (const Member& witness : witnesses(context_, own, trial.peer))
     trial.witnesses.try_emplace(witness.id, witness);
   const bool is_proven = is_bridged(trial) && trial.renewed == context_.now &&
                          trial.last_word - *trial.first_word >= length_of_a_trial();

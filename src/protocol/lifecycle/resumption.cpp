@@ -199,7 +199,8 @@ void start_from(Origins origins, const Past& past, const std::vector<Volunteer>&
   const DiskRecord& last = *past.last;
   const std::size_t seat_count = plan.first_seat_count;
   plan.job = last.job;
-  plan.voters = last.voters;
+  // Voters that the user has given up would otherwise be missed again after an early halt.
+  if (past.has_majority()) plan.voters = last.voters;
   plan.entries = last.entries;
   plan.given_up = past.given_up;
   for (const Volunteer& disk : disks) {

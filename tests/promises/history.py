@@ -121,7 +121,7 @@ def read_clock(folder: Path) -> Clock:
 
 
 def read_incarnation(path: Path, lines: list[str], clock: Clock) -> Incarnation:
-    _, rank, _, born_ms = path.name.split(".")[0].split("-")
+    rank, _, born_ms = path.name.partition("worker-")[2].split(".")[0].split("-")
     records = []
     for line in lines:
         age_ms, turn, *words = line.split()
@@ -132,7 +132,9 @@ def read_incarnation(path: Path, lines: list[str], clock: Clock) -> Incarnation:
 
 def read_machine(run: Run, machine: str, folder: Path, workloads: set[Workload]) -> None:
     clock = read_clock(folder)
-    run.incarnations += [read_incarnation(*file, clock) for file in whole_lines(folder, "worker-*")]
+    run.incarnations += [
+        read_incarnation(*file, clock) for file in whole_lines(folder, "*worker-*")
+    ]
     run.lines += [(entry["time"], entry["line"]) for entry in entries(folder, "output", clock)]
     run.events += entries(folder, "events", clock)
     seated = False

@@ -33,12 +33,13 @@ inline double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-// One file for each process. Each line is flushed, so that a kill loses nothing.
+// One file for each process. Each line is flushed, so that a kill loses nothing. Its name is of the
+// kind that Polder leaves alone, or a rollback would take its last lines back.
 class History {
  public:
   History(const std::string& folder, int rank)
-      : file_(folder + "/worker-" + std::to_string(rank) + "-" + std::to_string(getpid()) + "-" +
-              std::to_string(static_cast<std::int64_t>(born_ * 1000)) + ".log") {
+      : file_(folder + "/.polder-worker-" + std::to_string(rank) + "-" + std::to_string(getpid()) +
+              "-" + std::to_string(static_cast<std::int64_t>(born_ * 1000)) + ".log") {
     if (!file_) throw std::runtime_error("cannot write a history in " + folder);
   }
 

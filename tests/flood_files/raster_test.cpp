@@ -8,6 +8,7 @@
 #include <random>
 
 #include "core/parallel.hpp"
+#include "input/gap_filling.hpp"
 #include "scratch_folder.hpp"
 
 namespace flood {
@@ -140,6 +141,43 @@ TEST_F(Rasters, ACellOfAResampledOneIsTheSameInAnyWindow) {
       ASSERT_THAT(Raster(raster.file(), Raster::Holds::kNumbers).read(window),
                   testing::ElementsAreArray(expected))
           << trial;
+    }
+  }
+}
+
+TEST(Gaps, AreFilledAlikeInAnyWindow) {
+  const Window grid{0, 0, 150, 300};
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 draw(seed);
+    const auto below = [&](Index end) { return static_cast<Index>(draw() % end); };
+    std::vector<double> heights(grid.size());
+    for (double& height : heights) height = below(50) == 0 ? kNan : static_cast<double>(below(99));
+    for (int seam = 0; seam < 8; ++seam) {
+      const Spot from{below(150), below(300)};
+      const Spot normal{below(3) == 0 ? 0 : below(21) - 10, 1 + below(10)};
+      const Index width = 1 + below(100);
+      for_each_cell(grid & from.cell().grown(20 + below(200)), [&](Index row, Index column) {
+        if (std::abs((Spot{row, column} - from).dot(normal)) < width / 2)
+          heights[row * grid.columns() + column] = kNan;
+      });
+    }
+    const auto part_of = [&](const std::vector<double>& all, const Window& window) {
+      std::vector<double> values;
+      for_each_cell(window,
+                    [&](Index y, Index x) { values.push_back(all[y * grid.columns() + x]); });
+      return values;
+    };
+    const auto read = with_box_filled(
+        with_seams_filled(std::bind_front(part_of, heights), grid, 10, {}), grid, {40, 40, 70, 90});
+    const std::vector<double> all = read(grid);
+    const auto is_gap = [](double height) { return std::isnan(height); };
+    EXPECT_LT(std::ranges::count_if(all, is_gap) + 200, std::ranges::count_if(heights, is_gap));
+    for (int part = 0; part < 40; ++part) {
+      const Window window =
+          grid & Window{0, 0, 1 + below(30), 1 + below(60)}.shifted(below(150), below(300));
+      ASSERT_THAT(read(window),
+                  testing::Pointwise(testing::NanSensitiveDoubleEq(), part_of(all, window)))
+          << seed;
     }
   }
 }

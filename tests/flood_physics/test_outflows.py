@@ -436,6 +436,7 @@ def two_valleys(slope, ridge, bumps=0):
 @pytest.mark.parametrize("slope, ridge", [(5e-4, 1), (0.002, 30), (0.01, 8), (0.002, np.nan)])
 def test_a_second_river_needs_an_outflow_too(lab, slope, ridge, bumps):
     grid, scenario = two_valleys(slope, ridge, bumps)
+    scenario["terrain"] = dict(file=scenario["terrain"], walls="all")
     x, y = re.findall(r"x = (\S+), y = (\S+), ends at", lab.refusal(grid, **scenario))[0]
     assert float(x) > 1000 and abs(float(y) - 305) <= 40
     assert stated_slopes(lab.run(grid, **scenario | dict(inflow=scenario["inflow"][:1])))

@@ -15,13 +15,17 @@ def lab(tmp_path):
     return Lab(tmp_path)
 
 
+def walled(terrain):
+    return {"file": terrain, "walls": "all"}
+
+
 def bay(river, sea=0, **more):
     """Its northern row is another valley."""
     terrain = np.select([BAY.y == 900, BAY.y == 700], [3 + BAY.x / 1000, np.nan], -5)
     terrain[0, :2] = np.nan
     return (
         dict(
-            terrain=terrain,
+            terrain=walled(terrain),
             manning=0.02,
             gauge_every=100,
             level=[{"edge": "west", "level": sea, "open": True}],
@@ -48,7 +52,7 @@ def test_a_river_leaves_the_sea_at_an_open_edge_at_its_level(lab, reaches_the_se
     grid = Grid(60, 10, 50)
     out = lab.run(
         grid,
-        terrain=np.where((grid.x == 525) & (not reaches_the_sea), np.nan, -4.0),
+        terrain=walled(np.where((grid.x == 525) & (not reaches_the_sea), np.nan, -4.0)),
         manning=0.02,
         initial_level=0,
         duration=20000,
@@ -89,7 +93,7 @@ def test_a_flood_that_has_passed_leaves_no_echo(lab):
 @pytest.mark.parametrize("ridge", [np.nan, 60])
 def test_a_river_in_another_valley_leaves_no_echo(lab, ridge):
     valley = dict(
-        terrain=np.where(BAY.y == 700, ridge, bay(0)["terrain"]),
+        terrain=walled(np.where(BAY.y == 700, ridge, bay(0)["terrain"]["file"])),
         inflow=[{"box": [19_800, 800, 20_000, 1000], "discharge": 1500}],
         outflow=[{"box": [400, 800, 600, 1000], "slope": 0.001}],
     )

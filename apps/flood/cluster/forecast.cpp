@@ -53,7 +53,9 @@ class Forecast {
     for (const polder::Step& step : job_.once()) {
       const Slice own = fields_.stencil().own(step);
       check_rain_grids(problem_, window_of(own.box()));
-      read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
+      const Plane<const float> bed = fields_.ground(own).bed;
+      if (problem_.check_gaps) tell(problem_.check_gaps(problem_, bed.window, bed));
+      read_initial_water(problem_, bed, fields_.next_water(own));
       if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes());
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);

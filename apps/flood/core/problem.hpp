@@ -230,6 +230,13 @@ struct Requirement {
   std::function<std::string(std::span<const Finding> least)> remark;  // for the user, if set
 };
 
+struct Problem;
+
+// Throws InputError if NODATA among `cells` dams water unasked, and else returns any notices. The
+// part of the bed that is `known` is not read again. A forecast that resumes is not checked again.
+using GapCheck = std::function<std::vector<std::string>(const Problem& problem, const Window& cells,
+                                                        const Plane<const float>& known)>;
+
 // Everything that decides a forecast, in cells, metres and seconds.
 struct Problem {
   Index rows = 0;
@@ -271,6 +278,7 @@ struct Problem {
   Hazard hazard = Hazard::kNone;
   Records records;
   std::vector<Requirement> requirements;
+  GapCheck check_gaps;      // if set
   std::vector<Feed> feeds;  // none in a made-up problem
 
   // A digest of the inputs but for the feeds, by which a resumed run notices that they have

@@ -99,6 +99,8 @@ std::string check_scenario(const ScenarioSource& source, int threads) {
     read_rasters(scenario, mistakes.attempt([&] { census = take_census(problem); }), mistakes);
     for (const RainGrid& rain : problem.rain_grids)
       mistakes.attempt([&] { check_rain_grid(rain, problem.grid()); });
+    if (problem.check_gaps)
+      mistakes.attempt([&] { tell(problem.check_gaps(problem, problem.grid(), {})); });
     check_requirements(problem, mistakes);
   }
   mistakes.refuse_if_any();

@@ -275,7 +275,7 @@ Array LabelledArray::coordinate(std::size_t number) const {
   const auto runs_along = [&](const Array& one) {
     return one && one->GetDimensionCount() == 1 && one->GetDimensions()[0]->GetName() == name;
   };
-  if (const Array own = variable(name); runs_along(own)) return own;
+  if (Array own = variable(name); runs_along(own)) return own;
   std::vector<Array> all = variables_along(number);
   std::erase_if(all, std::not_fn(runs_along));
   const std::string listed = attribute(*array_, "coordinates");

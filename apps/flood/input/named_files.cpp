@@ -26,8 +26,8 @@ std::optional<double> unit(const Section& section, std::string_view key, const M
 
 Section statements(const Section& section, std::string_view key, Raster::Holds holds) {
   if (holds == Raster::Holds::kHeights) {
-    return section.table(key,
-                         {"file", "variable", "nodata", "crs", "unit", "positive", "map_unit"});
+    return section.table(key, {"file", "variable", "nodata", "crs", "unit", "positive", "map_unit",
+                               "fill", "walls"});
   }
   if (holds != Raster::Holds::kNumbers) {
     return section.table(key, {"file", "variable", "nodata", "crs", "unit"});
@@ -60,6 +60,8 @@ RasterFile raster_file(const Section& section, std::string_view key, Raster::Hol
   file.map_unit = unit(stated, "map_unit", kDistances);
   file.unit = unit(stated, "unit", holds == Raster::Holds::kRates ? kRainRates : kHeights);
   if (stated.has("positive")) file.downwards = stated.choice("positive", {"up", "down"}) == 1;
+  if (stated.has("fill")) file.fill.has_word = stated.boxes("fill", "seams", file.fill.boxes);
+  if (stated.has("walls")) file.walls.has_word = stated.boxes("walls", "all", file.walls.boxes);
   return file;
 }
 

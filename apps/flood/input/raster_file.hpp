@@ -14,6 +14,12 @@
 
 namespace flood {
 
+// Parts of the map that a scenario lists: boxes, and those that a word stands for.
+struct Areas {
+  bool has_word = false;
+  std::vector<std::array<double, 4>> boxes;  // x0, y0, x1, y1
+};
+
 // A file, and what a scenario states about it. That counts above what the file says.
 struct RasterFile {
   std::string path;
@@ -28,6 +34,8 @@ struct RasterFile {
   std::optional<double> unit;      // or for a rate, in mm/h
   std::optional<bool> downwards;
   std::optional<std::vector<double>> nodata;  // stored values, beside the file's own NODATA
+  Areas fill;                                 // of a terrain. Its word is for all seams
+  Areas walls;                                // likewise, for all NODATA
 
   // The scenario's line for this file with more statements, for messages.
   std::string stating(std::string_view statement) const;

@@ -61,6 +61,30 @@ std::vector<double> Section::numbers(std::string_view key) const {
   return values;
 }
 
+bool Section::boxes(std::string_view key, std::string_view word,
+                    std::vector<std::array<double, 4>>& found) const {
+  bool has_word = false;
+  const auto take = [&](const toml::node& node) {
+    const toml::array* box = node.as_array();
+    if (node.value<std::string>() == word) {
+      has_word = true;
+    } else if (box != nullptr && box->size() == 4) {
+      std::ranges::transform(*box, found.emplace_back().begin(),
+                             [&](const toml::node& one) { return to_number(one, key); });
+    } else {
+      refuse(place(key), R"({} must be "{}", or a list of boxes such as [[x0, y0, x1, y1]])", key,
+             word);
+    }
+  };
+  const toml::array* list = get(key).as_array();
+  if (list == nullptr || (!list->empty() && list->front().is_number())) {
+    take(get(key));
+  } else {
+    for (const toml::node& node : *list) take(node);
+  }
+  return has_word;
+}
+
 std::vector<std::array<double, 2>> Section::points(std::string_view key) const {
   const auto is_pair = [](const toml::node& node) {
     return node.is_array() && node.as_array()->size() == 2;

@@ -33,6 +33,9 @@ class Section {
   double positive(std::string_view key) const;
   std::vector<double> numbers(std::string_view key) const;                // a list, or one
   std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
+  // A list of boxes and that word, or one of them. Returns whether the word is among them.
+  bool boxes(std::string_view key, std::string_view word,
+             std::vector<std::array<double, 4>>& found) const;
   std::string text(std::string_view key) const;
   std::size_t choice(std::string_view key, Keys words) const;  // which of them, in any case
   std::vector<std::size_t> choices(std::string_view key, Keys words) const;  // a list, or one

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "core/parallel.hpp"
+#include "input/gap_filling.hpp"
 #include "input/map_units.hpp"
 #include "input/refuse.hpp"
 #include "input/units.hpp"
@@ -115,6 +116,19 @@ Window locate(const Raster& terrain, const Raster& other) {
   return window;
 }
 
+// Those whose centres lie in it.
+Window cells_in(const std::array<double, 4>& box, const Raster& terrain, const Placement& map) {
+  const auto index = [](double place) { return std::llround(std::clamp(place, -1e10, 1e10)); };
+  const auto [x0, y0, x1, y1] = box;
+  const Window cells =
+      terrain.grid() & Window{index(map.row(std::max(y0, y1))), index(map.column(std::min(x0, x1))),
+                              index(map.row(std::min(y0, y1))),
+                              index(map.column(std::max(x0, x1)))};
+  if (!cells.empty()) return cells;
+  refuse(terrain.file().path, "the box [{:.12g}] of its fill or walls has no cell of it",
+         fmt::join(box, ", "));
+}
+
 Requirement::Search search_for(const std::function<bool(const Window&)>& is_found_in) {
   return [is_found_in](const Window& cells) {
     return Finding{is_found_in(cells) ? Finding::kEnough : Finding::kNothing};
@@ -136,9 +150,37 @@ Terrain::Terrain(std::shared_ptr<const Raster> raster)
     : raster_(std::move(raster)),
       placement_(place_on_ground(*raster_)),
       datum_(choose_datum(*raster_)) {
+  for (const auto& box : raster_->file().walls.boxes)
+    walls_.push_back(cells_in(box, *raster_, placement_));
+  heights_ = filled(on_grid(raster_));
   require_on_ground(
       [](const Window& /*window*/, std::span<float> ones) { std::ranges::fill(ones, 1); }, *raster_,
       "it is all NODATA, so there is no ground to flood");
+}
+
+HeightMap::Read Terrain::on_grid(const std::shared_ptr<const Raster>& raster) const {
+  return [raster, origin = locate(*raster_, *raster)](const Window& window) {
+    return raster->read(window.shifted(origin.top, origin.left));
+  };
+}
+
+HeightMap::Read Terrain::filled(const HeightMap::Read& read) const {
+  const Areas& fill = raster_->file().fill;
+  HeightMap::Read all = read;
+  if (fill.has_word) {
+    all =
+        with_seams_filled(read, grid(), placement_.cell_width * placement_.metres_per_unit, walls_);
+  }
+  for (const auto& box : fill.boxes) {
+    const Window cells = cells_in(box, *raster_, placement_);
+    if (cells.size() > kMostFilledCells) {
+      refuse(raster_->file().path,
+             "a box to fill has {} cells, and may have {}. Give each hole its own box.",
+             cells.size(), kMostFilledCells);
+    }
+    all = with_box_filled(all, grid(), cells);
+  }
+  return all;
 }
 
 // Every worker does this at every start, so the pieces are taken in a scattered order, in which the
@@ -178,9 +220,12 @@ void Terrain::require_on_ground(Field field, const Raster& source,
 }
 
 template <class Convert>
-Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert) const {
+Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert,
+                     HeightMap::Read read) const {
   const Window origin = locate(*raster_, *raster);
-  return [raster, convert, origin, grid = placement()](const Window& window, std::span<float> out) {
+  if (!read) read = on_grid(raster);
+  return [raster, convert, read, origin, grid = placement()](const Window& window,
+                                                             std::span<float> out) {
     // In strips, so that the doubles in between stay in the cache.
     const Index strip_rows = CheckedBlocks::block_rows(raster->grid());
     Convert own = convert;  // which may have a memory
@@ -188,7 +233,7 @@ Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert) cons
     for (Window strip = window; strip.top < window.bottom; strip.top = strip.bottom) {
       strip.bottom =
           std::min(strip.top + strip_rows - (origin.top + strip.top) % strip_rows, window.bottom);
-      const auto values = raster->read(strip.shifted(origin.top, origin.left));
+      const auto values = read(strip);
       const Strip place{strip, values.data(), *raster, grid};
       for (const double& value : values) *next++ = static_cast<float>(own(Sample{value, place}));
     }
@@ -196,11 +241,14 @@ Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert) cons
 }
 
 Field Terrain::bed() const {
-  return field(raster_, [datum = datum_](const Sample& cell) -> double {
-    if (std::isnan(cell.value)) return kWall;
-    if (is_height(cell.value)) return cell.value - datum;
-    cell.reject_unless_missing("is not a height on Earth");
-  });
+  return field(
+      raster_,
+      [datum = datum_](const Sample& cell) -> double {
+        if (std::isnan(cell.value)) return kWall;
+        if (is_height(cell.value)) return cell.value - datum;
+        cell.reject_unless_missing("is not a height on Earth");
+      },
+      heights_);
 }
 
 Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
@@ -215,11 +263,15 @@ Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
     if (cells != cell.strip.cells) ground = terrain.ground(cells = cell.strip.cells);
     return ground[cell.number()];
   };
-  return field(std::move(raster), [has_ground](const Sample& cell) mutable {
-    if (cell.value > 0 && cell.value <= kGreatestManning) return cell.value;
-    if (!has_ground(cell)) return 1.0;  // no water meets the roughness of a wall
-    cell.reject("is not a Manning's n, such as 0.04, and the terrain has ground there");
-  });
+  const HeightMap::Read read = filled(on_grid(raster));  // as it may have the terrain's gaps
+  return field(
+      std::move(raster),
+      [has_ground](const Sample& cell) mutable {
+        if (cell.value > 0 && cell.value <= kGreatestManning) return cell.value;
+        if (!has_ground(cell)) return 1.0;  // no water meets the roughness of a wall
+        cell.reject("is not a Manning's n, such as 0.04, and the terrain has ground there");
+      },
+      read);
 }
 
 Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
@@ -327,14 +379,18 @@ void Terrain::require_ground_outside(const Field& mask, const Raster& source,
 // Looks in pieces, so that the usual answer costs one small read.
 bool Terrain::has_ground(const Window& window) const {
   constexpr Index kPiece = 256;
+  const auto has_any = [](const std::vector<double>& heights) {
+    return !std::ranges::all_of(heights, [](double one) { return std::isnan(one); });
+  };
+  const Areas& fill = raster_->file().fill;
   return std::ranges::any_of(tiles_of(window, kPiece, kPiece), [&](const Window& piece) {
-    return !std::ranges::all_of(raster_->sample(piece), [](double one) { return std::isnan(one); });
+    return has_any(fill.has_word || !fill.boxes.empty() ? heights_(piece) : raster_->sample(piece));
   });
 }
 
 std::vector<bool> Terrain::ground(const Window& window) const {
   std::vector<bool> ground;
-  for (const double height : raster_->read(window)) ground.push_back(!std::isnan(height));
+  for (const double height : heights_(window)) ground.push_back(!std::isnan(height));
   return ground;
 }
 

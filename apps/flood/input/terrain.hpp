@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/problem.hpp"
+#include "input/height_map.hpp"
 #include "input/raster.hpp"
 
 namespace flood {
@@ -31,14 +32,20 @@ class Terrain {
 
   // Whether each cell of the window is ground rather than NODATA.
   std::vector<bool> ground(const Window& window) const;
-  bool has_ground(const Window& window) const;  // as Raster::sample
+  bool has_ground(const Window& window) const;                 // as Raster::sample
+  const std::vector<Window>& walls() const { return walls_; }  // the boxes whose NODATA is meant
 
   // What the rasters so far must still be searched for, as the grid is too large for one worker.
   const std::vector<Requirement>& open_requirements() const { return *open_; }
 
  private:
   template <class Convert>
-  Field field(std::shared_ptr<const Raster> raster, Convert convert) const;
+  Field field(std::shared_ptr<const Raster> raster, Convert convert,
+              HeightMap::Read read = {}) const;
+
+  // The raster's values on this grid.
+  HeightMap::Read on_grid(const std::shared_ptr<const Raster>& raster) const;
+  HeightMap::Read filled(const HeightMap::Read& read) const;  // where the scenario says
 
   // Requires the field, which comes from `source`, to be other than 0 on some ground.
   void require_on_ground(Field field, const Raster& source, std::string_view otherwise) const;
@@ -47,6 +54,8 @@ class Terrain {
   std::shared_ptr<const Raster> raster_;
   Placement placement_;
   double datum_;
+  std::vector<Window> walls_;
+  HeightMap::Read heights_;
   std::shared_ptr<std::vector<Requirement>> open_ = std::make_shared<std::vector<Requirement>>();
 };
 

@@ -16,7 +16,7 @@ from faults.writing_plans import EPOCHS, LEFT_OUT, REFUSED, WAYS, Plan, files_af
 from lab import HEAD, Ssh, open_lab
 from languages.test_fortran import build
 from launch.remote_processes import signal_on
-from local_cluster import ROOT, SANITIZER, program, signal_processes, wait_until
+from local_cluster import ROOT, SANITIZER, program, run, signal_processes, wait_until
 from scripted import PYTHON, PYTHON_ENV
 
 SCRIBES = ROOT / "tests/faults/scribes"
@@ -34,7 +34,7 @@ class SharedDisk:
     """Two pods on this host. A machine that is lost gives its ranks to a spare."""
 
     RANKS = 6
-    FAULTS = ["kill_worker", "crash", "crash", "crash_in_every_pod", "drain", "stop", "cut_power"]
+    FAULTS = ["kill_worker", "crash", "crash", "crash_in_every_pod", "drain", "stop"]
 
     def __init__(self, start_job, folder):
         self.start_job, self.work, self.shared = start_job, folder, folder
@@ -47,12 +47,22 @@ class SharedDisk:
         self.job = self.start_job([*self.options, *self.saves], *self.command, **where)
         self.injured_views = {}
 
+    def runs(self):
+        return [event for event in self.job.events() if event["kind"] == "plan"]
+
+    def are_alive(self, machines):
+        return {machine["pid"] for machine in machines} <= set(self.job.processes())
+
     def victims(self, *ranks):
         """Their machines, once the job has got over the last fault."""
-        status = injuries.wait_until_protected(
-            self.job,
-            also=lambda now: all(now["pods"][p]["view"] > v for p, v in self.injured_views.items()),
-        )
+
+        def is_ready(now):
+            start = self.runs()[-1]["superstep"] if self.runs() else None
+            is_of_this_run = (now["resumed_from"] or 0) == start and self.are_alive(now["machines"])
+            views = self.injured_views.items()
+            return is_of_this_run and all(now["pods"][pod]["view"] > view for pod, view in views)
+
+        status = injuries.wait_until_protected(self.job, also=is_ready)
         found = [m for m in status["machines"] if {w["rank"] for w in m["workers"]} & set(ranks)]
         self.injured_views = {m["pod"]: status["pods"][m["pod"]]["view"] for m in found}
         return found
@@ -68,6 +78,14 @@ class SharedDisk:
 
     def drain(self, rank):
         signal_processes([self.victims(rank)[0]["pid"]], signal.SIGTERM)
+
+    def touch_input(self, _):
+        """All pods go back to the job save. From then on they read a copy."""
+        runs = len(self.runs())
+        self.victims()
+        self.job.wait_for(lambda now: now["saved"] > 0)
+        (self.shared / "terrain").touch()
+        wait_until(lambda: len(self.runs()) > runs or self.job.launcher.poll(), "the next run")
 
     def stop(self, _):
         self.job.launcher.terminate()
@@ -85,7 +103,7 @@ class UnsharedDisks(SharedDisk):
     """One pod on hosts with disks of their own, whose files `--collect` fetches."""
 
     RANKS = 3
-    FAULTS = ["kill_agent", "kill_agent", "reboot_host", "stop", "cut_power"]
+    FAULTS = ["kill_agent", "kill_agent", "reboot_host", "stop"]
 
     def __init__(self, start_job, lab):
         self.lab, self.ssh = lab, Ssh(lab)
@@ -95,10 +113,13 @@ class UnsharedDisks(SharedDisk):
         self.options += ["--ssh", self.ssh.command]
         (lab.work / "hosts").write_text("\n".join(lab.names))
 
+    def are_alive(self, machines):
+        agents = [(one["host"], f"/proc/{one['pid']}") for one in machines]
+        return all(run(*self.lab.on(host), "test", "-e", at).status == 0 for host, at in agents)
+
     def kill_agent(self, rank):
-        signal_on(
-            self.lab, self.victims(rank)[0]["host"], lambda words: "--job-dir" in words, "KILL"
-        )
+        host = self.victims(rank)[0]["host"]
+        signal_on(self.lab, host, lambda words: "--job-dir" in words, "KILL")
 
     def reboot_host(self, rank):
         host = self.victims(rank)[0]["host"]
@@ -190,7 +211,8 @@ def test_status_0_means_the_bytes_of_a_serial_run(seed, language, disks, site, s
     ticks = sorted(draw.sample(range(2, plan.end + 1), FAULTS_IN_A_RUN))
     for number, tick in enumerate(ticks):
         has_save = tick // (plan.steps + 1) > gap
-        kinds = [kind for kind in site.FAULTS if has_save or kind != "cut_power"]
+        kinds = site.FAULTS + ["cut_power"] * has_save
+        kinds += ["touch_input"] * (has_save and "touch_input" not in dict(faults))
         faults.append((draw.choice(kinds), draw.randrange(site.RANKS)))
         plan.add_gate(f"gate{number}", tick, faults[-1][1])
     site.saves = [f"--save-every=job={gap}"]
@@ -200,10 +222,11 @@ def test_status_0_means_the_bytes_of_a_serial_run(seed, language, disks, site, s
 
     out, path = site.work / "out", site.shared / "plan"
     path.write_text("".join(f"{act}\n" for act in plan.acts))
+    (site.shared / "terrain").write_bytes(bytes(5 << 20))
     out.mkdir()
     for name, content in plan.found.items():
         (out / name).write_bytes(content)
-    site.start([*scribe, path, EPOCHS, plan.steps])
+    site.start([*scribe, path, EPOCHS, plan.steps, site.shared / "terrain"])
     result = run_through(site, faults, [path.with_name(f"plangate{n}") for n in range(len(faults))])
 
     last_line = result.stderr.splitlines()[-1]

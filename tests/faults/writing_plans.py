@@ -176,7 +176,7 @@ OF_ONE_RANK = ["table", "late_log", "held_rotated_log"]
 REFUSED = {"shared.held_log", "shared.rotated_log"}
 # These meet known issues, and are drawn only if they are asked for by name.
 LEFT_OUT = {"own.checked_last_frames", "shared.checked_last_frames"}
-LEFT_OUT |= {"own.rotated_log", "own.held_rotated_log", "shared.held_places", *REFUSED}
+LEFT_OUT |= {"shared.held_places", *REFUSED}
 
 
 def habits_on(is_one_disk):

@@ -104,7 +104,8 @@ static void perform(const char* plan_name, int64_t now) {
 
 int main(int count, char** words) {
   polder_start();
-  require(count == 4);
+  require(count == 5);
+  polder_declare_input(words[4]);
   const polder_element whole = {.type = POLDER_INT64};
   polder_declare_array(&(polder_array_spec){
       .name = "open", .element = whole, .dimensions = 1, .layout.bounds.end = {64}});

@@ -56,6 +56,7 @@ void perform(const std::string& plan_name, polder::Index now, int own_rank) {
 int main(int /*count*/, char** words) {
   polder::Job job;
   job.mailbox<int>("open");
+  job.input(words[4]);
   fs::create_directories("out");
   const polder::Index epochs = std::stoi(words[2]);
   const polder::Index steps = std::stoi(words[3]);

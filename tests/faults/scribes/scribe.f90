@@ -15,6 +15,8 @@ program scribe
   read (word, *) epochs
   call get_command_argument(3, word)
   read (word, *) steps
+  call get_command_argument(4, word)
+  call polder_declare_input(trim(word))
   call perform(-1)
   epoch = polder_loop(epochs)
   do while (polder_next(epoch))

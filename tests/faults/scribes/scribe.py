@@ -56,8 +56,9 @@ def perform(tick, rank):
 
 with polder.Job() as job:
     job.mailbox("open", "int64")
+    job.input(sys.argv[4])
     os.makedirs("out", exist_ok=True)
-    EPOCHS, STEPS = map(int, sys.argv[2:])
+    EPOCHS, STEPS = map(int, sys.argv[2:4])
     perform(-1, job.rank)
     for epoch in job.supersteps(EPOCHS):
         perform(epoch.number * (STEPS + 1), job.rank)

@@ -1,5 +1,6 @@
 """A file is an input until the job writes to it, however it was opened or named."""
 
+import mmap
 import os
 import shutil
 import subprocess
@@ -8,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults.injuries import wait_until_whole
+from faults.injuries import crash, members, wait_until_whole
 from faults.versioned import EPOCHS, LARGE, RANKS, Model
+from scripted import PROTECTED, PYTHON_ENV, script
 
 
 @pytest.fixture
@@ -111,6 +113,41 @@ def test_an_edit_of_a_mapped_file_is_noticed(model):
 def test_an_edit_of_a_file_that_a_stream_may_write_is_noticed(model, command):
     reading = f"import subprocess\n_file = libc.fileno(libc.fopen(b'rain', b'r+'))\n{command}"
     edit_while_the_job_reads(model, f"{reading}\nrate = lambda: int(os.pread(_file, 1, 0))")
+    model.expect_refusal("rain")
+
+
+def test_an_edit_is_noticed_after_a_replay_has_had_a_shadow_of_the_file(start_job, tmp_path):
+    """Each pod opens it as Fortran does, so the other has "changed" it later."""
+    body = """
+        import os, time
+        for step in job.supersteps(6):
+            with open("rain", "r+") as _file:
+                while step.number == 4 and not os.path.exists("go"):
+                    time.sleep(0.02)
+                _file.read()
+    """
+    (tmp_path / "rain").write_text("1" * LARGE)
+    command, where = [*script(tmp_path, body), "rain"], ["env", "-C", tmp_path]
+    job = start_job(f"{PROTECTED} --save-every job=1000", *command, env=PYTHON_ENV, prefix=where)
+    job.wait_for_superstep(4)
+    lost = members(wait_until_whole(job), 1)[:1]
+    crash(lost)
+    wait_until_whole(job, without=lost)
+    job.wait_for(lambda now: now["pods"][1]["job_superstep"] >= 4)
+    with (tmp_path / "rain").open("r+") as file:
+        file.write("2")
+    (tmp_path / "go").touch()
+    result = job.finish()
+    assert result.status == 1 and "rain has changed" in result.stderr
+
+
+def test_a_mapping_that_only_reads_excuses_no_store(model):
+    model.write("rain", "1")
+    body = "import mmap\n_cells = mmap.mmap(os.open('rain', os.O_RDWR), 1, prot=mmap.PROT_READ)"
+    model.start(f"{body}\nrate = lambda: _cells[0] - 48", "rain")
+    with (model.folder / "rain").open("r+b") as file, mmap.mmap(file.fileno(), 1) as cells:
+        cells[:] = b"2"
+    model.finish()
     model.expect_refusal("rain")
 
 

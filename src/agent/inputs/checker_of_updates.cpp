@@ -153,9 +153,9 @@ Answer Checker::update_copy(const std::string& name, const Question& question) {
   return read_copy(name, record);
 }
 
-// A worker names a descriptor by the path that the kernel has for it.
+// A worker names a descriptor by the path that the kernel has for it, which may be a shadow's.
 std::string Checker::name_of_updated(const Question& question) const {
-  const std::string path = question.request.path.data();
+  const std::string path(input_socket::without_shadows_folder(question.request.path.data()));
   if (path.starts_with("/memfd:") && !updated_copies_.empty()) {
     const auto own = updated_copies_.find(question.process);  // or its parent has opened it
     refuse((own != updated_copies_.end() ? own : updated_copies_.begin())->second);

@@ -151,7 +151,7 @@ auto open_checked(Act act, int folder, const char* path, int flags, const void* 
       undo(opened);
       continue;
     }
-    const bool is_diverted = file.is_copy() ? file.is_shadow() : file.path() != path;
+    const bool is_diverted = !file.is_copy() && file.path() != path;
     if (act == Act::kUpdate) watch_for_writes(descriptor, folder, path, is_diverted);
     note_opening(descriptor, flags);
     order_writes(descriptor, flags);

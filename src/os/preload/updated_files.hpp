@@ -7,7 +7,8 @@
 
 namespace polder::preload {
 
-// `is_diverted` if the descriptor leads to a stand-in, whose bytes may reach the file later.
+// `is_diverted` if the descriptor leads to a guard's stand-in, whose bytes may reach the file
+// later.
 void watch_for_writes(int descriptor, int folder, const char* path, bool is_diverted);
 
 // Before bytes are put into a stream, which it returns.

@@ -83,9 +83,8 @@ std::optional<Unit> unit_of(int descriptor) {
 std::string path_of(int descriptor) { return "/proc/self/fd/" + std::to_string(descriptor); }
 
 std::optional<std::string> file_of_shadow(const std::string& path) {
-  const std::size_t folder = path.find(input_socket::kShadowsFolder);
-  if (folder == path.npos) return std::nullopt;
-  return path.substr(path.find('/', path.find('/', folder) + 1));
+  const std::string name(input_socket::without_shadows_folder(path));
+  return name != path ? std::optional(name) : std::nullopt;
 }
 
 std::string file_of(int descriptor) {

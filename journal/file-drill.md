@@ -1,0 +1,30 @@
+# A drill of written files
+
+## The problem
+
+Each way of writing a file had a test of its own, with one fault at one fixed place. Two rounds of fixes passed them all, and one crash still lost a moved rank's saved rows.
+The bugs lay in combinations: a language's buffers, a way of writing, the place of the fault, and the disk on which the rank comes back. One helper function of the tests even dropped repeated rows.
+
+## The design
+
+| option | why not |
+|---|---|
+| `polder drill` on a program that writes in many ways | it compares with a calm run under Polder, so a calm run's own mistake passes. Its faults come by the clock, and it has one disk |
+| generate a program for each seed | a compiler run for each seed, and each habit written four times |
+| **a plan of acts, and a small interpreter in each language** | chosen |
+
+A seed draws eight habits, such as a table that stays open, a rotated log or records at fixed places. Each is of one rank, or of several that take turns. `tests/faults/writing_plans.py` turns them into acts such as `open`, `write` and `rename`.
+The programs in `tests/faults/scribes` carry those out with their language's own streams, units, descriptors and mappings. The oracle carries them out on a dictionary of bytes, in 25 lines.
+
+Three gates lie anywhere among a rank's acts, so a fault comes between a write and its rename, or with a buffer half full. The faults are a killed worker, a crash in one pod or in both, a drain, a stop, a power cut, a rebooted host, and a touched input that takes all pods back.
+Half of the seeds run on hosts with disks of their own, under `--collect`. A third of the files get a letter that depends on the process, as a time of day would, so a replay's bytes differ.
+
+Status 0 must mean the oracle's bytes under the oracle's names. The only other end allowed is the refusal of a log that several ranks hold open or rotate. `--collect` copies no deletion, so it may leave a name that the plan once used.
+
+## What it found
+
+On `40150740` all of the first eight seeds failed: seven with status 0 and wrong bytes or a race of versions, as below, and one in a removal. A seed takes 4 to 11 s.
+
+## Wrong guesses
+
+- The drill first told a lost machine from its successor by its process id. Hosts have their own ids, so it waited for ever. It now waits for the pod's next view.

@@ -11,6 +11,7 @@ import pytest
 
 from faults.injuries import crash, members, wait_until_whole
 from faults.versioned import EPOCHS, LARGE, RANKS, Model
+from local_cluster import wait_until
 from scripted import PROTECTED, PYTHON_ENV, script
 
 
@@ -120,8 +121,10 @@ def test_an_edit_is_noticed_after_a_replay_has_had_a_shadow_of_the_file(start_jo
     """Each pod opens it as Fortran does, so the other has "changed" it later."""
     body = """
         import os, time
+        job.mailbox("open", "int64")
         for step in job.supersteps(6):
             with open("rain", "r+") as _file:
+                step.number == 4 and os.write(2, b"at the gate\\n")
                 while step.number == 4 and not os.path.exists("go"):
                     time.sleep(0.02)
                 _file.read()
@@ -129,11 +132,9 @@ def test_an_edit_is_noticed_after_a_replay_has_had_a_shadow_of_the_file(start_jo
     (tmp_path / "rain").write_text("1" * LARGE)
     command, where = [*script(tmp_path, body), "rain"], ["env", "-C", tmp_path]
     job = start_job(f"{PROTECTED} --save-every job=1000", *command, env=PYTHON_ENV, prefix=where)
-    job.wait_for_superstep(4)
-    lost = members(wait_until_whole(job), 1)[:1]
-    crash(lost)
-    wait_until_whole(job, without=lost)
-    job.wait_for(lambda now: now["pods"][1]["job_superstep"] >= 4)
+    wait_until(lambda: job.stderr.count("at the gate") == 6, "the gate")
+    crash(members(wait_until_whole(job), 1)[:1])
+    wait_until(lambda: job.stderr.count("at the gate") >= 9, "the replay")
     with (tmp_path / "rain").open("r+") as file:
         file.write("2")
     (tmp_path / "go").touch()

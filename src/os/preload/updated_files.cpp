@@ -279,7 +279,8 @@ FILE* fdopen(int file, const char* mode) noexcept {
 
 void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) lent(file, input_socket::kMapping);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (protection & PROT_WRITE) != 0)
+    lent(file, input_socket::kMapping);
   if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
   return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)
       ::syscall(SYS_mmap, address, length, protection, flags, file, offset));

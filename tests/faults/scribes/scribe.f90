@@ -1,7 +1,21 @@
 ! Carries out a plan of writes with Fortran's units. See ../writing_plans.py.
 program scribe
   use polder
+  use iso_c_binding, only: c_char, c_int, c_null_char
   implicit none
+  interface
+    integer(c_int) function c_getpid() bind(c, name='getpid')
+      import
+    end function
+    integer(c_int) function c_rename(from, to) bind(c, name='rename')
+      import
+      character(kind=c_char), intent(in) :: from(*), to(*)
+    end function
+    integer(c_int) function c_unlink(path) bind(c, name='unlink')
+      import
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+  end interface
   type(polder_step) :: epoch, step
   type(polder_array) :: unused
   character(4096) :: plan_name, word
@@ -68,7 +82,7 @@ contains
       read (plan, *, iostat=failure) tick, rank, act, slot, way, name, text, number
       if (failure /= 0) exit
       if (tick /= now .or. rank /= polder_rank()) cycle
-      path = 'out/'//trim(name)
+      path = 'out/'//name(:95)
       slot = slot + 20
       select case (act)
       case ('open')
@@ -77,7 +91,7 @@ contains
       case ('write')
         call write_row(slot, way, trim(text)//repeat('.', number))
       case ('stamp')
-        call write_row(slot, way, trim(text)//repeat(achar(97 + mod(getpid(), 26)), number))
+        call write_row(slot, way, trim(text)//repeat(achar(97 + mod(c_getpid(), 26)), number))
       case ('seek')
         place = number + 1
       case ('flush')
@@ -85,16 +99,18 @@ contains
       case ('close')
         close (slot)
       case ('rename')
-        call rename(path, 'out/'//text, failure)
+        failure = c_rename(trim(path)//c_null_char, 'out/'//trim(text)//c_null_char)
       case ('remove')
-        call unlink(path, failure)
+        failure = c_unlink(trim(path)//c_null_char)
         failure = failure*number
       case ('echo')
         call execute_command_line('/bin/echo '//trim(text)//' >>'//path)
       case ('gate')
         write (0, '(a)') 'at '//trim(name)
         flush (0)
-        do while (access(trim(plan_name)//name, 'r') /= 0)
+        do
+          inquire (file=trim(plan_name)//name, exist=is_so)
+          if (is_so) exit
           call execute_command_line('sleep 0.03')
         end do
       end select

@@ -23,7 +23,18 @@ Status 0 must mean the oracle's bytes under the oracle's names. The only other e
 
 ## What it found
 
-On `40150740` all of the first eight seeds failed: seven with status 0 and wrong bytes or a race of versions, as below, and one in a removal. A seed takes 4 to 11 s.
+On `40150740` all of the first eight seeds failed. Six ended with status 0 and wrong bytes, one with a false race of versions, and one in a removal. A seed takes 4 to 11 s on a busy host.
+
+It then ran against [own files](own-files.md) as that was built. The first version passed its own tests, and failed 8 of 16 seeds. Two of those were a power cut before the first job save, which the drill no longer draws: a job without a save starts anew, and appends to its logs again. Over some 60 seeds it showed:
+
+| habit and fault | result |
+|---|---|
+| a moved rank's Fortran unit that stays open | saved rows were lost |
+| a log that is rotated in the superstep of a power cut | a row came twice |
+| a Fortran unit that is opened on first use, and killed in that superstep | its first row came twice |
+| removing an older frame, after a crash or on another host | the call fails, or `--collect` takes it for somebody else's removal |
+
+`LEFT_OUT` in `tests/faults/writing_plans.py` names the habits that still meet known issues.
 
 ## Wrong guesses
 

@@ -27,6 +27,9 @@ The rule is now the other way round. What nobody saw the job do is somebody else
 A file that is made a child's `stdout` or `stderr` is still lent, since nobody does that to an input. What breaks is a static child that writes to another inherited descriptor of an argument which existed before the job. It now fails by name.
 The cost is one listing of `/proc/self/fd` when a process starts.
 
+Reading the loans once more showed two that no list had. A replay's shadow was lent, and every pod that opens an input as Fortran does gives the others a reason for one. So one crash ended the checks of that input.
+A write to a shadow is now told as one to its file. A shared mapping was lent even if it could only read. A later `mprotect` and store now count as foreign.
+
 **A static tool that opens files by name** cannot be given a copy. The library already knew when it started one, for `--collect`. It now tells the checker too, which from then on checks inputs by their names, as it does for a static worker.
 To check only while the tool runs would need to know when its descendants end. To check only the files in its command line would miss a namelist. `ldconfig` is exempt, since Python runs it to find a library, and every job that imports such a package would have lost its copies.
 

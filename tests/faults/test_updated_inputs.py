@@ -123,11 +123,11 @@ def test_an_edit_is_noticed_after_a_replay_has_had_a_shadow_of_the_file(start_jo
         import os, time
         job.mailbox("open", "int64")
         for step in job.supersteps(6):
+            step.number == 4 and os.write(2, b"at the gate: rank %d\\n" % job.rank)
+            while step.number == 4 and not os.path.exists("go"):
+                time.sleep(0.02)
             with open("rain", "r+") as _file:
-                step.number == 4 and os.write(2, b"at the gate\\n")
-                while step.number == 4 and not os.path.exists("go"):
-                    time.sleep(0.02)
-                _file.read()
+                _file.read(1)
     """
     (tmp_path / "rain").write_text("1" * LARGE)
     command, where = [*script(tmp_path, body), "rain"], ["env", "-C", tmp_path]

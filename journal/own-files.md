@@ -44,14 +44,24 @@ Nothing is restored until the replay comes to the name. So a copy of a job leave
 - **Fortran appends by a seek,** so its rotated log passed for a table and doubled a row. The closing of a descriptor that has only extended its file now marks a log.
 - **A note on an unchanged file** made a shared log that Fortran appends to pass for an edited table, and a second crash doubled its lines.
 - **A pool of forked helpers** inherits the draft and never lets go, which failed the job. What a child appends there is now passed on at each boundary.
+- **A stream that a superstep had just opened** had no place in the save, so it kept the one that the way back had given it, and left a hole. The drill found that too.
 - We guessed that the rule would make the code shorter. It deleted about 330 lines and added about 1,150. The counting of whole openings stays for shared logs, and the refusal without notes stays for other ranks' frames and for old saves.
 
 ## Cost
 
-COSTS
+A saved superstep of three ranks, one of which appends a row to its log, in three alternating runs on four busy cores:
+
+| the log | before | the prototype, on another day | now |
+|---|---|---|---|
+| 64 KiB | 31, 17 and 16 ms | 20 to 25 ms | 18, 17 and 15 ms |
+| 15 MB | 14, 14 and 15 ms | 52 to 57 ms | 16, 17 and 19 ms |
+
+Appends no longer wait for the agent. A forecast writes through drafts of its own, so its saves list nothing.
+Notes of format 3 still give a held log's size at the save, from their tally. A job that the last release had left two supersteps beyond its save resumed with each line once.
 
 ## What remains
 
+A shared log gets a row twice if its writer dies between the `write` and the `close`. The tally covered most of that moment. To look for the row in the log was rejected again, since another rank may have written an equal one, and a lost row is worse.
 Another job's lines in a log that a rank holds open move to the displaced version at a restart. The descriptor's place would show only those that come after the rank's last line, and a log that is then left to the notes would get its own lines twice.
 A table that stays open and is edited in place is not put back while its disk has it. Nothing tells how far the earlier execution came, so a draft would have no end, and without one other pods would see it go back.
 A Fortran unit that only an earlier superstep has opened still fails the restart by name. The save cannot hold the specifiers of its `open`, and to connect it without them would change its records silently.

@@ -34,7 +34,16 @@ It then ran against [own files](own-files.md) as that was built. The first versi
 | a Fortran unit that is opened on first use, and killed in that superstep | its first row came twice |
 | removing an older frame, after a crash or on another host | the call fails, or `--collect` takes it for somebody else's removal |
 
-`LEFT_OUT` in `tests/faults/writing_plans.py` names the habits that still meet known issues.
+The first three are mended. These still meet known issues, and are left out:
+
+| what | why |
+|---|---|
+| a log that several ranks open for each row, or add to by a command | a fault between a row's flush and its close doubles that row, with status 0. That was seen for the first, and the second is the same race |
+| removing another rank's older frame, and checking the result | a replay finds it gone |
+| removing older frames on unshared disks | `--collect` took a moved rank's removal for somebody else's |
+| a touched input on unshared disks | in 2 of the last 4 such seeds, going back after a move ended with status 1: "no note of what it holds" for a log that is emptied before the loops, and a false race of a rotated log |
+
+`--file-habits` draws the first three kinds all the same.
 
 ## Wrong guesses
 

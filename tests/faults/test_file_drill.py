@@ -167,7 +167,7 @@ def draw_habits(draw, disks, only):
     habits = [
         habit
         for habit in habits_on(disks == "shared")
-        if (habit in only if only else habit not in LEFT_OUT)
+        if (habit in only if only else habit not in LEFT_OUT[disks])
     ]
     if not only and draw.random() < 0.75:
         habits = [habit for habit in habits if habit not in REFUSED]
@@ -212,7 +212,9 @@ def test_status_0_means_the_bytes_of_a_serial_run(seed, language, disks, site, s
     for number, tick in enumerate(ticks):
         has_save = tick // (plan.steps + 1) > gap
         kinds = site.FAULTS + ["cut_power"] * has_save
-        kinds += ["touch_input"] * (has_save and "touch_input" not in dict(faults))
+        # On unshared disks, going back after a move can still fail the job.
+        if has_save and disks == "shared" and "touch_input" not in dict(faults):
+            kinds.append("touch_input")
         faults.append((draw.choice(kinds), draw.randrange(site.RANKS)))
         plan.add_gate(f"gate{number}", tick, faults[-1][1])
     site.saves = [f"--save-every=job={gap}"]

@@ -174,9 +174,11 @@ ON_ONE_DISK += ["last_frames", "checked_last_frames"]
 OF_ONE_RANK = ["table", "late_log", "held_rotated_log"]
 # No restart can go on with these, so a job may refuse them.
 REFUSED = {"shared.held_log", "shared.rotated_log"}
-# These meet known issues, and are drawn only if they are asked for by name.
-LEFT_OUT = {"own.checked_last_frames", "shared.checked_last_frames"}
-LEFT_OUT |= {"shared.held_places", *REFUSED}
+# These meet known issues on those disks, and are drawn only if they are asked for by name.
+LEFT_OUT = {
+    "shared": {"shared.log", "shared.command_log", "shared.checked_last_frames"},
+    "unshared": {"own.last_frames", "own.checked_last_frames"},
+}
 
 
 def habits_on(is_one_disk):

@@ -14,6 +14,7 @@ Each worker reads its own cells, so a cell's value must not depend on the window
 | Ask for fixed windows of 16 by 256 cells | Chosen. It needs no knowledge of what GDAL does inside, only that the same question gets the same answer |
 
 Every virtual raster that GDAL itself must read goes that way, as a plain mosaic may have a resampling VRT for a tile. Plain mosaics of GeoTIFFs are read from their tiles, as before.
+A mosaic of 256 tiles of Int32, which GDAL must read, took 2.6 and 2.7 s of CPU before, and 2.9 and 2.6 s after, for a run of one step on a busy host.
 
 ## The same question did not get the same answer
 

@@ -36,8 +36,9 @@ The first rule refused every valley with a pond of 0.5 m by 100 m. It passed all
 Real houses stand across ditches all the time. So a hole among many is now refused only if an inflow's river meets it, or if it is much larger than a house. Others get a notice.
 A seam must be twice as long where other NODATA lies beside it.
 
-`bench/coast.py` cuts its land off across river valleys, in ragged patches, under rain. By shape those are holes across valleys: 13 of 16 small coasts had one. Only the scenario tells them apart, so a model of a sea with no outflow takes such holes as meant unless a river meets them.
-That is the rule's weakest part.
+`bench/coast.py` cuts its land off across river valleys, in ragged patches, under rain. By shape those are holes across valleys: 12 of 16 small coasts had one. Only the scenario tells them apart, so a model of a sea with no outflow takes such holes as meant unless a river meets them.
+That is the rule's weakest part. Of 56 coasts of 64 to 2,048 cells, two were then refused. One had a patch whose sides were straight for 16 rows from the grid's edge, so such a rectangle now needs 96 rows or a far side.
+The other, of 64 cells, has a thin strip along its ridge, and is still refused.
 
 I also tried to count an outflow on the grid's edge as no way out for a pond, to catch wide seams beside a river. On paper that refused a clipped canal in the tests, so it went.
 

@@ -125,7 +125,7 @@ def meant(kind, land, pick):
                 gaps |= house
         return gaps
     if kind == "piers":
-        return (abs(land.along % 200 - 100) < 12) & (abs(land.across) < 6)
+        return (abs(abs(abs(land.along) - 200) - 100) < 12) & (abs(land.across) < 6)
     if kind == "catchment":
         return abs(land.across) > 200 + 120 * np.sin(land.along / pick(20, 60))
     if kind == "hills":

@@ -10,7 +10,8 @@ constexpr Index kLeastLength = 24;        // cells. Coarse buildings line up by 
 constexpr Index kSlimmestBuilding = 32;   // its length over its width, and twice that for a terrace
 constexpr double kNarrowestHouse = 4;     // m
 constexpr Index kStoutestSeam = 4;
-constexpr double kMostWaver = 1.1;  // cells, of a seam's middle about a straight line
+constexpr double kMostWaver = 1.1;   // cells, of a seam's middle about a straight line
+constexpr Index kDeepestNotch = 96;  // cells, over which a ragged shore stays straight by chance
 constexpr Index kWidestTile = 1 << 14;
 
 Index building_cells(double cell_metres) { return std::llround(kLongestBuilding / cell_metres); }
@@ -101,7 +102,11 @@ std::optional<Window> missing_tile_at(HeightMap& map, const Spot& corner, double
         closed += map.is_gap((*side)[at] - inward) ? 0 : 1;
       const auto ends_hold = [&](Index depth) { return is_repeated(map, *side, inward * depth); };
       Index depth = 1;
-      while (depth < kWidestSeam && ends_hold(depth)) ++depth;
+      while (depth < kDeepestNotch && ends_hold(depth)) ++depth;
+      // The grid's edge gives any bay a straight side, so there the other sides must show more.
+      if (!map.is_ground(corner - inward) && depth < kDeepestNotch &&
+          map.is_gap((*side)[side->length / 2] + inward * depth))
+        continue;
       if (depth < kWidestSeam || 2 * closed < side->length) continue;
       while (depth < kWidestTile && map.is_gap(corner + inward * depth) &&
              map.is_gap((*side)[side->length - 1] + inward * depth))

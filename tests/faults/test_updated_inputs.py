@@ -184,6 +184,7 @@ def test_an_edit_that_is_undone_at_once_costs_only_time(model, read):
     """It comes again in the next run, which reads a copy."""
     model.write("rain", "1" * LARGE)
     model.start(STREAMS + UNDONE_EDIT.format(read), "rain", options="--save-every job=4")
+    model.job.wait_for_superstep(10)  # at a crawl, so that no save's check meets the edit itself
     model.expect_first_version()
     assert (model.folder / "log0").read_text() == "1\n" * EPOCHS
 

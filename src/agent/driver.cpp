@@ -351,7 +351,11 @@ void Driver::on_turn() {
     on_input(input::Weighed{*bytes});
   watch_disk();
   workers_.tick(clock());
-  if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
+  if (machine_) {
+    const Status status = machine_->status(Status::Scope::kMachine);
+    inputs_.renew(status.lease);
+    workers_.follow(status, clock());
+  }
   inputs_.tell_of_changes();
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();

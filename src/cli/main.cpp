@@ -15,6 +15,7 @@
 #include "os/descriptor.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/net/job_key.hpp"
+#include "os/process/fuse.hpp"
 
 namespace polder {
 namespace {
@@ -89,6 +90,7 @@ int dispatch(int count, char** words) {
   CLI::App& trunk = *app.add_subcommand("trunk")->group("");
   CLI::App& hub = *app.add_subcommand("hub")->group("");
   CLI::App& relay = *app.add_subcommand("relay")->group("");
+  CLI::App& fuse = *app.add_subcommand("fuse")->group("");  // of an agent
 
   // What follows `--` is the program's, word for word, so the parser never sees it.
   char** const end = words + count;
@@ -118,6 +120,7 @@ int dispatch(int count, char** words) {
   if (trunk && !run_options.program.empty()) return remote::run_trunk(run_options.program);
   if (hub) return remote::run_hub();
   if (relay) return remote::run_relay();
+  if (fuse) return run_fuse();
   if (keygen) {
     JobKey::generate().save(path);
     return 0;

@@ -50,6 +50,7 @@ add_library(
   net/network.cpp
   net/stripes.cpp
   net/tls.cpp
+  process/fuse.cpp
   process/process.cpp
   process/spawn.cpp)
 target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads

@@ -435,7 +435,13 @@ def test_a_child_that_is_not_heard_takes_the_survivors_back(folder):
     assert folder.finish() == {"latest": "1\n"}
 
 
-UNHEARD = pytest.mark.xfail(strict=True, reason="replay-repeats-unheard-edits")
+STREAM = (
+    "import ctypes; c = ctypes.CDLL(None); c.fopen.restype = ctypes.c_void_p; "
+    't = ctypes.c_void_p(c.fopen(b"table", b"r+"))'
+)
+MAPPED = 'np.memmap("table", mode="r+")'
+HELD = 'table = os.open("table", os.O_WRONLY)'
+PWRITE = "os.pwrite(table, b'%d' % step.number, 0)"
 
 
 @pytest.mark.parametrize(
@@ -448,11 +454,18 @@ UNHEARD = pytest.mark.xfail(strict=True, reason="replay-repeats-unheard-edits")
             'write("table", "1") if step.number else os.write(table, b"00")',
             1,
         ),
-        pytest.param(
-            't = np.memmap("table", mode="r+")', "t[0] = 48 + step.number", 1, marks=UNHEARD
+        (f"t = {MAPPED}", "t[0] = 48 + step.number", 1),
+        (STREAM, "c.rewind(t); c.fputc(48 + step.number, t); c.fflush(t)", 1),
+        ("", f"{MAPPED}[0] = 48 + step.number", 65 << 20),
+        (HELD, f"{PWRITE} if step.number else {MAPPED}.fill(48)", 1),
+        (f"{HELD}; t = job.rank == 0 and {MAPPED}", f"t.fill(49) if step.number else {PWRITE}", 1),
+        (
+            f"t = job.rank == 3 and {MAPPED}",
+            'write("table", "1", "r+") if step.number else t.fill(48)',
+            1,
         ),
     ],
-    ids=["open", "large", "replaced", "mapped"],
+    ids="open large replaced mapped stream large-mapped held-later mapped-later opened-later".split(),
 )
 def test_the_later_edit_in_place_stands(folder, opening, edit, size):
     with (folder.path / "out/table").open("w") as table:
@@ -467,6 +480,6 @@ def test_the_later_edit_in_place_stands(folder, opening, edit, size):
     """
     folder.start(body)
     folder.await_gate("go")
-    folder.crash()
+    folder.crash(awaits_rollback=False)
     folder.open("go")
     assert folder.finish()["table"].rstrip("\0") == "1"

@@ -122,6 +122,34 @@ bool Judge::is_outdone(const std::string& name, Kind kind) const {
   });
 }
 
+// A database orders its writers itself, by locks.
+bool Judge::may_undo_unheard(const std::string& name, const Moment& opened) const {
+  const Notes& notes = notebook_.notes_on(name);
+  const bool is_unheard = any(notes, [&](const Author& author, const Note& note) {
+    return author.rank == worker_.rank && note.has_unheard_edits;
+  });
+  const auto may_be_later = [&](const Author& author, const Note& note) {
+    return !is_mate(author.rank) && (is_unheard || note.has_unheard_edits) &&
+           (note.holder != Holder::kNobody || stands_after(opened, author, note.last));
+  };
+  return any(notes, may_be_later) && !is_of_sqlite(name);
+}
+
+bool Judge::rests_on_lost_value(const std::string& name, std::uint64_t appends) const {
+  const Notes& notes = notebook_.notes_on(name);
+  const Stretch now = worker_.now.stretch;
+  return any(notes, [&](const Author& author, const Note& note) {
+    const bool has_added_here = author.rank == worker_.rank && note.last_append.stretch == now &&
+                                note.last_append.number > appends;
+    const auto is_of_another = [&](const Author& other, const Note& theirs) {
+      return other.rank != author.rank && theirs.has_written;
+    };
+    return author.run == run_.id && is_mate(author.rank) && note.noted_in < worker_.view &&
+           (note.has_appended || note.last_edit || has_added_here) &&
+           (note.last.stretch > now || has_added_here) && any(notes, is_of_another);
+  });
+}
+
 // Names that a rename has joined share one fate, and so does all that is in a folder which this pod
 // is yet to rename or remove. A replay cannot tell which of a shared file's appends it has made,
 // nor write again what other pods had put into a file that it has since renamed or removed.

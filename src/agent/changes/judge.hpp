@@ -69,6 +69,14 @@ class Judge {
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;
 
+  // Whether writes through an opening of that moment may land on another pod's later bytes, where
+  // nobody hears one of the two.
+  bool may_undo_unheard(const std::string& name, const Moment& opened) const;
+
+  // For a worker that observes afresh, after so many appends in this stretch. Whether its pod has
+  // been beyond that before, and has then added to a file which others write too.
+  bool rests_on_lost_value(const std::string& name, std::uint64_t appends) const;
+
   // Whether a log, which now has this size, still holds what an earlier execution has appended by
   // this stretch's opening of that number.
   bool holds_append(const std::string& name, Kind kind, std::uint64_t number,

@@ -71,26 +71,7 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
                [this] {
                  for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(&watch_); });
                },
-               &watch_,
-               std::bind_front(&OrderKeeper::last_standstill, this)},
-      shortest_standstill_(options.settings.dead_after / 2),
-      pulse_(loop) {
-  beat();
-}
-
-void OrderKeeper::beat() {
-  last_standstill();
-  pulse_.expires_after(shortest_standstill_ / 2);
-  pulse_.async_wait([this](std::error_code error) {
-    if (!error) beat();
-  });
-}
-
-std::optional<Time> OrderKeeper::last_standstill() {
-  const Time now = Time::clock::now();
-  if (now - std::exchange(last_awake_, now) > shortest_standstill_) woken_ = now;
-  return woken_;
-}
+               &watch_} {}
 
 void OrderKeeper::begin(const Plan& plan) {
   if (std::exchange(context_.run.id, plan.run) == plan.run) return;
@@ -129,11 +110,7 @@ void OrderKeeper::admit(const Admission& admission) {
 
 std::string OrderKeeper::answer(const input_socket::Question& question) {
   const input_socket::Request& request = question.request;
-  // A Zarr writer's replay undoes nothing, and its note only tells that the store is filled.
-  const bool is_of_zarr =
-      std::string_view(request.path.data()).find("/.zarr-writers/") != std::string_view::npos;
-  if (request.writes() && !is_of_zarr && !is_draft(request.path.data()) &&
-      !is_draft(request.renamed.data())) {
+  if (request.writes() && !is_of_own_writer(request)) {
     if (request.moves > 0) has_change_after_a_loop_ = true;
     has_change_ = true;
   }

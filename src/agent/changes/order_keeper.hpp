@@ -50,8 +50,6 @@ class OrderKeeper {
   Notebook& notebook_for(const std::string& name);
   void try_writing(const std::function<void()>& notes);
   void close_repeats_soon();
-  void beat();
-  std::optional<Time> last_standstill();
 
   const AgentOptions& options_;
   Handlers handlers_;
@@ -61,10 +59,6 @@ class OrderKeeper {
   std::optional<std::filesystem::path> home_of_all_;
   DiskWatch watch_;
   WorkerChanges::Context context_;
-  Duration shortest_standstill_;
-  asio::steady_timer pulse_;
-  Time last_awake_ = Time::clock::now();
-  std::optional<Time> woken_;
   std::map<std::filesystem::path, Notebook> notebooks_;
   std::map<std::string, Notebook*> notebook_by_folder_;
   std::map<Rank, std::uint32_t> numbers_;

@@ -74,7 +74,9 @@ Gate::~Gate() {
   server_loop_.stop();
   thread_.join();
   server_.end();
-  if (has_finished_) server_.order().remove_notes();
+  if (!has_finished_) return;
+  server_.fence().release();
+  server_.order().remove_notes();
 }
 
 Store Gate::store() {
@@ -100,6 +102,8 @@ std::map<std::string, std::string> Gate::environment() const {
 
 void Gate::admit(to_worker::Start& start, const Status& status,
                  std::map<std::string, std::string>& variables) {
+  server_.fence().note_worker_start();
+  renew(status.lease);
   auto files = start.state ? start.state->extract(kOwnFiles) : Snapshot::node_type();
   if (const auto admission = changes::prepare_worker(start.rank, shape_, status, variables)) {
     if (files) admission->files->put(0, std::move(files.mapped()));
@@ -114,6 +118,8 @@ void Gate::tell_of_changes() {
 }
 
 void Gate::pass(Input from_workers) {
+  if (auto* ended = std::get_if<input::WorkerEnded>(&from_workers))
+    ended->has_lapsed = !ended->success && server_.fence().has_killed();
   tell_of_changes();
   if (auto* saved = said<from_worker::Saved>(from_workers)) {
     const auto& queue = own_files_[std::get<input::WorkerSaid>(from_workers).rank];

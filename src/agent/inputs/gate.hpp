@@ -26,6 +26,7 @@ class Gate {
   // Takes the job's inputs and the rank's own files out of the save that a worker starts from.
   void admit(to_worker::Start& start, const Status& status,
              std::map<std::string, std::string>& variables);
+  void renew(const Lease& lease) { server_.fence().renew(lease); }
   void note_finish() { has_finished_ = true; }
 
   // Passes it on to `on_input`, at once or later, but in order. A save gains those two.

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <list>
 
+#include "agent/changes/fence.hpp"
 #include "agent/changes/order_keeper.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/ledger/acceptances.hpp"
@@ -39,6 +40,7 @@ class Server {
   bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
 
   changes::OrderKeeper& order() { return order_; }
+  changes::Fence& fence() { return fence_; }
   void begin(const Plan& plan);
   void end();  // after its loop and the workers have
   void hear(const StoreEntry& entry);
@@ -86,6 +88,7 @@ class Server {
   Acceptances acceptances_;
   Publisher publisher_;
   changes::OrderKeeper order_;
+  changes::Fence fence_;
   input_socket::Listener listener_;
   asio::steady_timer timer_;
   std::list<Caller> waiting_;  // for copies, or for the store

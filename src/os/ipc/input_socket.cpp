@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "os/ipc/write_notice.hpp"
 
@@ -150,7 +151,11 @@ void report_loaded_code() {
 }
 
 void report_observing(bool now) {
-  if (write_notice::own_page != nullptr) write_notice::own_page->has_observed = 1;
+  if (write_notice::own_page != nullptr &&
+      std::exchange(write_notice::own_page->has_observed, 1) == 0) {
+    Path unused;
+    ask(Act::kObserves, AT_FDCWD, "/", unused);
+  }
   static void* const set = ::dlsym(RTLD_DEFAULT, "polder_observes");
   if (set != nullptr) reinterpret_cast<void (*)(bool)>(set)(now);
 }

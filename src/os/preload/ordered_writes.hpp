@@ -27,6 +27,8 @@ ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) 
   return call();
 }
 
+void note_unheard_edits(int descriptor);  // before a mapping or a stream of C may write there
+
 bool may_cut(int descriptor, off_t length);
 
 }  // namespace polder::preload

@@ -151,8 +151,9 @@ const auto next_dup2 = POLDER_NEXT(dup2);
 
 // Only the first bytes in its buffer need a look.
 FILE* written(FILE* stream) {
-  if (has_unwritten() && stream->_IO_write_ptr == stream->_IO_write_base)
-    tell_if_unwritten(Act::kWrite, stream->_fileno);
+  if (stream->_IO_write_ptr != stream->_IO_write_base) return stream;
+  if (has_unwritten()) tell_if_unwritten(Act::kWrite, stream->_fileno);
+  note_unheard_edits(stream->_fileno);
   return stream;
 }
 
@@ -279,8 +280,10 @@ FILE* fdopen(int file, const char* mode) noexcept {
 
 void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (protection & PROT_WRITE) != 0)
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (protection & PROT_WRITE) != 0) {
     lent(file, input_socket::kMapping);
+    note_unheard_edits(file);
+  }
   if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
   return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)
       ::syscall(SYS_mmap, address, length, protection, flags, file, offset));

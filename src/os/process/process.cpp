@@ -15,6 +15,7 @@
 #include <cstring>
 #include <fstream>
 #include <optional>
+#include <sstream>
 
 #include "model/errors.hpp"
 #include "os/process/spawn.hpp"
@@ -252,6 +253,15 @@ std::vector<pid_t> children_of(pid_t process) {
     for (pid_t child = 0; list >> child;) children.push_back(child);
   }
   return children;
+}
+
+pid_t parent_of(pid_t process) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line, '\0');
+  std::istringstream rest(line.substr(line.rfind(')') + 1));
+  char state = 'Z';
+  pid_t parent = 0;
+  return rest >> state >> parent && state != 'Z' ? parent : 0;
 }
 
 void raise_descriptor_limit() {

@@ -83,6 +83,8 @@ std::filesystem::path own_program();
 // Of all its threads. None if it has ended.
 std::vector<pid_t> children_of(pid_t process);
 
+pid_t parent_of(pid_t process);  // 0 if it has ended
+
 // Runs a command to its end. Throws UsageError if that fails.
 std::vector<std::string> output_of(const std::vector<std::string>& command);
 

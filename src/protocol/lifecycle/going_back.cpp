@@ -23,7 +23,7 @@ std::uint32_t times_back_before(const Context& context) {
 void go_back(Context& context, const input::MustGoBack& cause) {
   if (context.verdict || !context.plan) return;
   Ending ending{.outcome = Outcome::kHalted,
-                .reason = cause.why,
+                .reason = fmt::format("{} finds that {}", context.self.name, cause.why),
                 .times_back = times_back_before(context) + 1,
                 .may_have_miswritten = cause.may_have_miswritten};
   if (resumes_at_once(ending)) {

@@ -1,0 +1,58 @@
+// The part of WorkerChanges that finds a replay which cannot be shown to be exact, since changes go
+// unheard or notes are outdated. See journal/going-back.md.
+#include <fmt/core.h>
+
+#include "agent/changes/must_go_back.hpp"
+#include "agent/changes/worker_changes.hpp"
+
+namespace polder::changes {
+
+void WorkerChanges::note_unheard_edits(const std::string& name) {
+  const Notes& notes = context_.notebook_for(name).notes_on(name);
+  const auto own = notes.find(author());
+  if (own != notes.end() && !own->second.has_unheard_edits)
+    add_to_note(name, {.has_unheard_edits = true});
+  if (repeated_edits_.contains(name)) require_order_of(name);
+}
+
+// An opening of the file itself, which an earlier execution has had too.
+void WorkerChanges::watch_repeated_edit(const std::string& name) {
+  if (!is_replay() || context_.run.shape.pod_count() == 1) return;
+  repeated_edits_.try_emplace(name, execution_.now);
+  require_order_of(name);
+}
+
+// Another pod may come to a file at any time while the replay holds it.
+void WorkerChanges::require_order_of_repeated_edits(const std::map<std::string, Holder>& holders) {
+  std::set<Notebook*> refreshed;
+  for (const auto& [name, opened] : std::map(repeated_edits_)) {
+    Notebook& notebook = context_.notebook_for(name);
+    if (refreshed.insert(&notebook).second) notebook.refresh();
+    require_order_of(name);
+    if (!holders.contains(name)) repeated_edits_.erase(name);
+  }
+}
+
+void WorkerChanges::require_order_of(const std::string& name) const {
+  if (!judge_of(name).may_undo_unheard(name, repeated_edits_.at(name))) return;
+  throw MustGoBack(fmt::format(
+      "pods write {} through a mapping or a stream of C, so a replay could undo later bytes",
+      name));
+}
+
+// A later replay would get this value from the log, and so take the notes for its own.
+void WorkerChanges::require_notes_to_bear_a_fresh_value() {
+  if (execution_.view == ViewNumber{}) return;
+  std::error_code removed;
+  take_up(context_.notebook_for(std::filesystem::current_path(removed) / "."));
+  for (const Notebook* const notebook : taken_up_) {
+    for (const auto& [name, notes] : notebook->all()) {
+      const std::uint64_t appends = appends_.contains(name) ? appends_.at(name) : 0;
+      if (Judge(context_.run, execution_, *notebook).rests_on_lost_value(name, appends))
+        throw MustGoBack(
+            fmt::format("{} was written with an observed value that a crash has lost", name), true);
+    }
+  }
+}
+
+}  // namespace polder::changes

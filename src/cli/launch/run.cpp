@@ -189,7 +189,10 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     while (ending.may_pass && attempts > 0 && !signals().ask_to_end() &&
            Time::clock::now() < called + pause)
       std::this_thread::sleep_for(kFirstPause / 10);
-    if (resumes_at_once(ending)) ++attempts;
+    if (resumes_at_once(ending)) {
+      ++attempts;
+      if (fleet) fleet->has_save = true;  // or the job's start, which a lost host must not hold up
+    }
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return out_of_reach.value_or(ending);

@@ -8,6 +8,7 @@
 #include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/one_time_flags.hpp"
+#include "protocol/lifecycle/going_back.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/resumption.hpp"
 #include "protocol/membership/offices.hpp"
@@ -266,7 +267,9 @@ void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
 
 // Agents that a halt has sent here come together. A user may start one after another.
 Duration wait_for_the_missing(const Settings& settings, const std::vector<Volunteer>& volunteers) {
-  const auto has_run = [](const Volunteer& agent) { return agent.own_run.has_value(); };
+  const auto has_run = [](const Volunteer& agent) {
+    return agent.own_run || (agent.record && has_gone_back(*agent.record));
+  };
   return settings.resumes_by_itself || std::ranges::any_of(volunteers, has_run) ? kStragglers
                                                                                 : settings.cut_off;
 }

@@ -21,7 +21,7 @@ All but the last were judged on paper.
 
 ## The rule
 
-`src/agent/changes/judge.cpp` is its home. It needs two facts.
+`src/agent/changes/replay_policy.cpp` is its home. It needs two facts.
 
 1. **The change was made.** A worker tells its agent when it leaves a stretch in which it has changed a file, before its round leaves. Only after that round can another pod's change follow.
 2. **A later change stands.** That is one of another pod in this run, or any other rank's from before the save that it starts from.
@@ -38,7 +38,7 @@ The agent decides, and not the worker's [overlay](kept-variables.md#files-in-a-s
 
 The first rule looked only at other pods' later changes. Testing by a model broke it in over a dozen ways, which bugs/ has one by one. They came to five additions:
 
-| addition | in `Judge` |
+| addition | in `ReplayPolicy` |
 |---|---|
 | On the way back, the worker's own saved changes stand too. | `is_saved` |
 | A file's last change is not repeated while the file still shows it. | `is_still_shown` |
@@ -51,7 +51,7 @@ The host of an MPI program had passed through this rule by oversight, on top of 
 
 ## The race that is left
 
-A replay finds no later note and opens the file. Another pod then makes its first change. Only a lock could prevent that. But each note comes before its change, so the agent reads the notes again once the replay has closed the file, and fails the job if a later one has come.
+A replay finds no later note and opens the file. Another pod then makes its first change. Only a lock could prevent that. But each note comes before its change, so the agent reads the notes again once the replay has closed the file, and [takes all pods back](going-back.md) if a later one has come.
 We first meant to look at the next boundary. That would have failed a right job whenever the other pod wrote during a long superstep, so the agent looks every 5 ms.
 
 ## Survivors
@@ -80,7 +80,5 @@ So a superstep that changes a file costs 0.3 to 0.5 ms more, for two appends and
 - A rename is not taken back if its source's name is used again, as in a rotation. An open shadow does not follow such a rename either. Both are from reading.
 - Notes that a user has deleted are not missed, and saves of 0.4.0 have none. The way back then writes every file again, as 0.4.0 did.
 - The C library's `glob` and `fdopendir` list a real folder without the shadows in it.
-- Bytes that are written through a mapping or a stream of C after a boundary [are not heard](bugs/replay-repeats-unheard-edits.md).
 - A worker that has started again reads all agents' files in a notebook, at its first change there. If each of 4,096 machines writes plain files to one mount, a resume thus opens 16 million. Merging them as a run ends would mend that.
-- A value that was observed afresh, and then a second crash before the write that uses it, leaves the note of the first execution in force.
 - None of this has run on NFS. It relies only on a closed file being visible to the next opening, and on a listing showing a file that was closed before it began.

@@ -6,10 +6,9 @@
 
 **Cause.** Only other ranks' later notes counted, and the successor has the same rank.
 
-**Fix.** An agent that has stood still reads the notes anew. A worker whose rank has changed the file in a later view gets a shadow, and its writes in place are left out.
+**First fix.** An agent that had stood still read the notes anew, and gave a shadow to a worker whose rank had changed the file in a later view. That did not fence a worker that was paused between
+the agent's answer and its call, that wrote through an open file or a mapping, or that woke after the job had finished and removed its notes. Nor did it cover children or MPI programs.
 
-**Cost.** One more timer in each agent.
+**Fix.** [A lease](../leases.md) that the kernel enforces. The first fix is deleted.
 
-**Test.** `test_a_machine_that_wakes_after_its_eviction_overwrites_no_file`.
-
-Nothing fences a worker that was paused between the agent's answer and its call, that appends through an open file, or that wakes after the job has finished and removed its notes.
+**Tests.** `test_leases.py`, and `test_a_machine_that_wakes_after_its_eviction_overwrites_no_file`.

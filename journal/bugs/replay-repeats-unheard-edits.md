@@ -1,6 +1,6 @@
 # A replay repeats edits that nobody hears
 
-**Open** for mappings and for streams of C. It is what [the order of changes](../replayed-changes.md) leaves of an [older bug](replay-overwrites-another-pods-later-write.md).
+**Fixed.** It is what [the order of changes](../replayed-changes.md) leaves of an [older bug](replay-overwrites-another-pods-later-write.md).
 
 **How it shows.** Workers of two pods keep one file open across boundaries, and write the same bytes of it in different supersteps. The earlier writer replays, and the job ends with status 0 and its bytes.
 The same goes for edits in place to a file of over 64 MiB.
@@ -19,6 +19,6 @@ A program in which each byte has one pod replays as before.
 | give a large file a sparse shadow | A program that opens it to read and write would read zeros. |
 | fail if the file's digest differs after the replay | It differs for the right program too: by the interrupted superstep, and by what other pods write meanwhile. |
 
-**Test.** `test_the_later_edit_in_place_stands`, whose case `mapped` is an expected failure, and the habit `writes_over_each_other_through_open_files`.
+**Fix, for mappings and streams of C.** Their first use is noted. If a replay may then land on another pod's later bytes, [all pods go back to the job save](../going-back.md).
 
-**A design for the rest.** Trace writes below the C library, as images of MPI programs do.
+**Test.** `test_the_later_edit_in_place_stands`, and the habit `writes_over_each_other_through_open_files`.

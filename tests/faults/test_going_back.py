@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
 from cli.test_cluster_form import reserve_ports  # noqa: F401
+from faults.injuries import members, signal_all, wait_until_protected
 from faults.test_shared_files import folder  # noqa: F401
 from local_cluster import program, run, wait_until
 from scripted import PYTHON_ENV, script
@@ -126,6 +128,38 @@ def test_a_replay_does_not_trust_notes_that_could_not_be_written(folder):  # noq
     assert folder.finish() == {"table": "2"}
     [cause] = folder.causes_of_going_back()
     assert "could not be written" in cause
+
+
+def test_a_replay_does_not_trust_notes_that_rest_on_a_lost_value(folder):  # noqa: F811
+    (folder.path / "out/table").touch()
+    body = """
+        for step in job.supersteps(2):
+            if (step.number, job.rank) == (0, 0):
+                write("table", "-", "r+")
+            if (step.number, job.rank) == (1, 3):
+                gate("look")
+                _value = job.observe(lambda: np.full(32 << 20, os.path.exists("../crashed")))[0]
+                if _value:
+                    gate("write")
+                write("table", str(int(_value)), "r+", at=1)
+                gate("go")
+    """
+    job = folder.start(body)
+    folder.await_gate("look", ranks=1)
+    observer, *mates = members(wait_until_protected(job), 1)
+    signal_all(mates, signal.SIGSTOP)  # and no socket holds so large a value
+    folder.open("look")
+    folder.await_gate("go", ranks=1)
+    folder.open("crashed")
+    job.signal_machine(observer)
+    signal_all(mates, signal.SIGCONT)
+    folder.await_gate("write", ranks=1)
+    folder.crash(awaits_rollback=False)
+    folder.await_gate("write", ranks=2)
+    folder.open("write")
+    folder.open("go")
+    assert folder.finish() == {"table": "-1"}
+    assert "an observed value that a crash has lost" in folder.causes_of_going_back()[0]
 
 
 def test_files_of_its_own_and_a_zarr_store_never_take_other_pods_back(folder):  # noqa: F811

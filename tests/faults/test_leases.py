@@ -88,8 +88,8 @@ def test_an_mpi_program_that_wakes_after_the_finish_writes_nothing(start_job, tm
     wait_until(lambda: level.exists() and level.read_text() == "1", "the first level")
     with job.held():
         *others, victim = members(wait_until_protected(job), 0)
-        signal_all([victim], signal.SIGSTOP)
         assert level.read_text() == "1"
+        signal_processes([victim["pid"]], signal.SIGSTOP)
     worker = victim["workers"][0]["pid"]
     signal_all([victim], signal.SIGSTOP)
     wait_until(lambda: level.read_text() == "3", "the last level")

@@ -87,7 +87,7 @@ void Drafts::publish(const std::string& name) {
   } else if (agrees && draft.appends) {
     append_bytes(path, draft.end, size, name);
   } else if (draft.edits && hooks_.has_ended_stretch(name)) {
-    return;  // the file has these edits, and the Judge sees to the rest
+    return;  // the file has these edits, and the policy sees to the rest
   } else {
     throw MustGoBack(fmt::format("another rank changed {} while a replay was writing it", name));
   }

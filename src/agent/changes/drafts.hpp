@@ -20,7 +20,7 @@ class Drafts {
  public:
   struct Hooks {
     std::function<bool(const std::string& name, bool asks_anew)> is_own;
-    std::function<bool(const std::string& name)> has_ended_stretch;  // as for the Judge
+    std::function<bool(const std::string& name)> has_ended_stretch;  // as for the policy
     std::function<void(const std::string& name, bool appends)> note;
   };
 

@@ -4,7 +4,8 @@ namespace polder::changes {
 
 Fate fate_of(const SavedFile& saved, const Evidence& found, Use use) {
   using enum Fate;
-  // A database keeps its own order, as the Judge does for ranks, unless this disk has never had it.
+  // A database keeps its own order, as the policy does for ranks, unless this disk has never had
+  // it.
   if (saved.is_shared || (saved.is_database && !found.is_log)) {
     if (saved.is_shared ? !found.is_short || found.has_notes : !found.is_older) return kLeft;
     return saved.is_whole() ? kPutBack : kLost;

@@ -11,7 +11,7 @@ namespace polder::changes {
 enum class Use : std::uint8_t { kLook, kRead, kContinue, kOverwrite };
 
 enum class Fate : std::uint8_t {
-  kLeft,     // to the Judge
+  kLeft,     // to the policy
   kAsSaved,  // and goes on from there
   kAhead,    // it has only grown since
   kEdited,   // in place, and other pods may be reading it

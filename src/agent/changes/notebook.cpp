@@ -121,7 +121,7 @@ std::size_t Notebook::take_records(std::string_view bytes) {
       convert_names(entry.name, entry.note, [&](const fs::path& name) {
         return (base / name / "").lexically_normal().parent_path();
       });
-      enter(entry);
+      enter(entry.name, entry.author, entry.note);
       if (base != base_ && !entry.note.renamed_with.empty() &&
           (base / stored.name).lexically_normal() != (base_ / stored.name).lexically_normal())
         renamed_under_other_base_.insert(entry.name);
@@ -135,7 +135,7 @@ void Notebook::follow_moves_before(std::uint64_t run) {
   if (std::exchange(followed_before_, run) == run) return;
   Moves moves(*this);
   std::vector<Entry> moved;
-  for (const auto& [name, notes] : notes_) {
+  for (const auto& [name, notes] : all()) {
     for (const auto& [author, note] : notes) {
       if (name.empty() || author.run == run) continue;
       const bool is_frame = note.first_in_loop == note.last.stretch && !note.has_appended &&
@@ -149,16 +149,12 @@ void Notebook::follow_moves_before(std::uint64_t run) {
       if (may_be_of_original(name)) renamed_under_other_base_.insert(entry.name);
     }
   }
-  for (const Entry& entry : moved) enter(entry);
-}
-
-void Notebook::enter(const Entry& entry) {
-  notes_[entry.name].try_emplace(entry.author, entry.note).first->second.add(entry.note);
+  for (const Entry& entry : moved) enter(entry.name, entry.author, entry.note);
 }
 
 void Notebook::add(const std::string& name, const Author& author, const Note& note) {
   const Entry entry{name, author, note};
-  enter(entry);
+  enter(entry.name, entry.author, entry.note);
   own_notes_.emplace(name, author);
   ++own_records_;
   if (is_own_file_whole_) unwritten_ += record_of(entry);
@@ -190,7 +186,7 @@ void Notebook::begin_own_file() {
   unsynced_.add(folder_);
   std::string records;
   for (const auto& [name, author] : own_notes_)
-    records += record_of({name, author, notes_.at(name).at(author)});
+    records += record_of({name, author, notes_on(name).at(author)});
   try {
     write_at(file, records, 0);
     unsynced_.add(file);
@@ -232,22 +228,6 @@ bool Notebook::is_stale() const {
   return !is_read_since(Time::clock::now() - kRunTimeForEachRefreshTime * refresh_time_);
 }
 
-const Notes& Notebook::notes_on(const std::string& name) const {
-  static const Notes none;
-  const auto found = notes_.find(name);
-  return found == notes_.end() ? none : found->second;
-}
-
-bool Notebook::any_within(const std::string& folder,
-                          const std::function<bool(const Notes&)>& test) const {
-  const std::string prefix = folder + '/';
-  for (auto at = notes_.lower_bound(prefix); at != notes_.end() && at->first.starts_with(prefix);
-       ++at) {
-    if (test(at->second)) return true;
-  }
-  return false;
-}
-
 Versions Notebook::versions_of(const std::string& name, std::uint64_t run, Pod pod,
                                ViewNumber view) const {
   return Versions(folder_on(name, fmt::format("{:x}-{}-{}", run, index(pod), index(view))));
@@ -260,11 +240,6 @@ fs::path Notebook::folder_of_overwrites(const std::string& name, std::uint64_t r
 fs::path Notebook::folder_on(const std::string& name, const std::string& prefix) const {
   const std::size_t key = std::hash<std::string>()(fs::path(name).lexically_relative(base_));
   return folder_ / input_socket::kShadowsFolder / fmt::format("{}-{:x}", prefix, key);
-}
-
-bool Notebook::has_ended(const Author& author, Stretch stretch) const {
-  const Notes& ends = notes_on("");
-  return ends.contains(author) && ends.at(author).last.stretch >= stretch;
 }
 
 }  // namespace polder::changes

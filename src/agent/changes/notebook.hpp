@@ -3,7 +3,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "agent/changes/note.hpp"
 #include "agent/changes/unsynced.hpp"
@@ -18,7 +17,7 @@ namespace polder::changes {
 std::filesystem::path home_of_notebook(const std::filesystem::path& name);
 
 // All names that go in and out are absolute.
-class Notebook {
+class Notebook : public NoteIndex {
  public:
   // Names are stored relative to `base`, by default the folder above, as a later run or another
   // host may have that elsewhere.
@@ -40,10 +39,6 @@ class Notebook {
   bool is_read_since(Time then) const { return refreshed_ >= then; }
   bool is_stale() const;  // so that reading it again takes at most a tenth of the time
 
-  const std::map<std::string, Notes>& all() const { return notes_; }
-  const Notes& notes_on(const std::string& name) const;
-  bool any_within(const std::string& folder, const std::function<bool(const Notes&)>& test) const;
-  bool has_ended(const Author& author, Stretch stretch) const;
   // Whether a renamed file has this name only if it has stayed behind as the base moved. If the job
   // was copied, that is the original's file.
   bool may_be_of_original(const std::string& name) const {
@@ -73,14 +68,12 @@ class Notebook {
   std::filesystem::path folder_on(const std::string& name, const std::string& prefix) const;
   std::string record_of(Entry entry) const;
   std::size_t take_records(std::string_view bytes);
-  void enter(const Entry& entry);
   bool read_news(const std::filesystem::path& file);
   void begin_own_file();
 
   std::filesystem::path folder_;
   std::filesystem::path base_;
   Unsynced unsynced_;
-  std::map<std::string, Notes> notes_;
   std::set<std::string> renamed_under_other_base_;
 
   std::filesystem::path own_file_;

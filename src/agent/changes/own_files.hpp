@@ -5,7 +5,8 @@
 
 #include "agent/changes/drafts.hpp"
 #include "agent/changes/fate.hpp"
-#include "agent/changes/judge.hpp"
+#include "agent/changes/notebook.hpp"
+#include "agent/changes/replay_policy.hpp"
 
 namespace polder::changes {
 
@@ -51,7 +52,7 @@ class OwnFiles {
 
  private:
   const Notes& notes_on(const std::string& name) const;
-  Judge judge_of(const std::string& name) const;
+  ReplayPolicy policy_for(const std::string& name) const;
   bool is_alone_with(const std::string& name) const;
   bool is_log(const std::string& name) const;
   std::set<std::string> rotated_with(const std::string& name) const;

@@ -46,7 +46,7 @@ std::optional<SavedFile> OwnFiles::saved_version(const std::string& name) const 
     file.stamp->size = found->second;
   }
   // Nothing tells those bytes from later ones.
-  if (!file.is_whole() && (!file.is_beginning_of(name) || judge_of(name).is_emptied_again(name)))
+  if (!file.is_whole() && (!file.is_beginning_of(name) || policy_for(name).is_emptied_again(name)))
     return std::nullopt;
   return file;
 }
@@ -70,7 +70,7 @@ std::optional<std::string> OwnFiles::find_bytes(const std::string& name,
   return std::nullopt;
 }
 
-// Or the Judge's, who follows the renames and removals of folders. But a program may clear its
+// Or the policy's, who follows the renames and removals of folders. But a program may clear its
 // folder before its loops, and start from there again.
 bool OwnFiles::is_another_ranks_business(const std::string& name) const {
   for (fs::path folder = name; (folder = folder.parent_path()).has_relative_path();) {
@@ -83,7 +83,7 @@ bool OwnFiles::is_another_ranks_business(const std::string& name) const {
   }
   return !is_alone_with(name) || std::ranges::any_of(notes_on(name), [&](const auto& one) {
     return one.first.rank != worker_.rank &&
-           judge_of(name).is_made_again(one.first, one.second.last);
+           policy_for(name).is_made_again(one.first, one.second.last);
   });
 }
 
@@ -106,9 +106,9 @@ Fate OwnFiles::fate_of(const std::string& name, const SavedFile& saved, Use use)
   if (!(saved.is_altered || has_any(notes, &Note::has_altered)) || (now && !now->is_file()) ||
       is_another_ranks_business(name))
     return Fate::kLeft;
-  const Judge judge = judge_of(name);
+  const ReplayPolicy policy = policy_for(name);
   const auto edits_again = [&](const auto& one) {
-    return judge.is_made_again(one.first, one.second.last_edit);
+    return policy.is_made_again(one.first, one.second.last_edit);
   };
   const auto is_held = [](const auto& one) { return one.second.holder != Holder::kNobody; };
   const auto is_ahead = [&](const Moment& origin) {
@@ -135,7 +135,7 @@ Fate OwnFiles::fate_of(const std::string& name, const SavedFile& saved, Use use)
                              hooks_.is_held(name),
       .has_foreign_bytes = has_foreign_bytes(name),
       .was_changed = last_change_of(name).has_value(),
-      .was_emptied = judge.is_emptied_again(name),
+      .was_emptied = policy.is_emptied_again(name),
       .may_differ = run_.may_differ,
       .can_others_be_ahead =
           run_.shape.pod_count() > 1 &&
@@ -176,7 +176,7 @@ void OwnFiles::visit_on_way_back(const std::string& name, Use use) {
   // A shadow would not hold its locks.
   if (saved.is_database && !saved.appends) return take_over(name, use);
   if (use < Use::kContinue) return;
-  // The Judge goes by the notes on this disk, which may begin after the save.
+  // The policy goes by the notes on this disk, which may begin after the save.
   const bool is_noted = std::ranges::any_of(notes_on(name), [&](const auto& one) {
     return one.second.first.stretch < worker_.start.stretch;
   });
@@ -261,7 +261,7 @@ void OwnFiles::restore(const std::string& name, const SavedFile& saved, Fate fat
   }
   if (fate != Fate::kAsSaved) {
     // What this rank has rotated or edited since the save, it writes again.
-    const bool is_own_doing = judge_of(name).is_emptied_again(name) ||
+    const bool is_own_doing = policy_for(name).is_emptied_again(name) ||
                               (!appends && (last_change_of(name) || shadows_.all().contains(name)));
     const std::uint64_t kept_from = saved.is_beginning_of(name) ? saved.size() : 0;
     const std::string staged = shadow + ".saved";

@@ -34,7 +34,7 @@ void WorkerChanges::require_order_of_repeated_edits(const std::map<std::string, 
 }
 
 void WorkerChanges::require_order_of(const std::string& name) const {
-  if (!judge_of(name).may_undo_unheard(name, repeated_edits_.at(name))) return;
+  if (!policy_for(name).may_undo_unheard(name, repeated_edits_.at(name))) return;
   throw MustGoBack(fmt::format(
       "pods write {} through a mapping or a stream of C, so a replay could undo later bytes",
       name));
@@ -48,7 +48,7 @@ void WorkerChanges::require_notes_to_bear_a_fresh_value() {
   for (const Notebook* const notebook : taken_up_) {
     for (const auto& [name, notes] : notebook->all()) {
       const std::uint64_t appends = appends_.contains(name) ? appends_.at(name) : 0;
-      if (Judge(context_.run, execution_, *notebook).rests_on_lost_value(name, appends))
+      if (policy_in(*notebook).rests_on_lost_value(name, appends))
         throw MustGoBack(
             fmt::format("{} was written with an observed value that a crash has lost", name), true);
     }

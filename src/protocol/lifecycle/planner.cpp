@@ -7,8 +7,8 @@
 
 #include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/first_views.hpp"
-#include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/going_back.hpp"
+#include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/resumption.hpp"
 #include "protocol/membership/offices.hpp"

@@ -1,7 +1,6 @@
-#include "agent/changes/judge.hpp"
+#include "agent/changes/replay_policy.hpp"
 
 #include <algorithm>
-#include <fstream>
 #include <ranges>
 
 namespace polder::changes {
@@ -18,89 +17,75 @@ std::vector<std::string> folders_above(std::string name) {
 }
 
 // Then the notes no longer tell what the file holds.
-bool was_removed_from_outside(const Notebook& notebook, const std::string& name) {
+bool was_removed_from_outside(const NoteIndex& notebook, const FileFacts& files,
+                              const std::string& name) {
   const auto is_removed = [&](const std::string& one) {
     return any(notebook.notes_on(one),
                [](const Author&, const Note& note) { return note.first_removal.has_value(); });
   };
   return !is_removed(name) && std::ranges::none_of(folders_above(name), is_removed) &&
-         !stamp_of_link(name);
+         !files.at(name);
 }
 
 bool is_held_by(const Notes& notes, Holder holder) {
   return any(notes, [&](const Author&, const Note& note) { return note.holder == holder; });
 }
 
-bool any_on_or_within(const Notebook& notebook, const std::string& name, const auto& test) {
+bool any_on_or_within(const NoteIndex& notebook, const std::string& name, const auto& test) {
   const auto has_one = [&](const Notes& notes) { return any(notes, test); };
   return has_one(notebook.notes_on(name)) || notebook.any_within(name, has_one);
 }
 
-// See zarr/progress.cpp.
-bool is_zarr_array_of(std::uint64_t job, const std::filesystem::path& folder) {
-  std::uint64_t count = 0;
-  std::uint64_t writer = 0;
-  return std::ifstream(folder / ".progress") >> count >> std::hex >> writer && writer == job;
-}
-
 }  // namespace
 
-// Its files belong together, and it orders their changes itself, by locks.
-bool is_of_sqlite(std::string name) {
-  for (const std::string_view end : {"-journal", "-wal", "-shm"}) {
-    if (name.ends_with(end)) name.resize(name.size() - end.size());
-  }
-  const std::optional<FileStamp> stamp = stamp_of(name);
-  std::string head(15, ' ');
-  return stamp && stamp->is_file() && std::ifstream(name).read(head.data(), std::ssize(head)) &&
-         head == "SQLite format 3";
-}
-
-Judge::Judge(const Run& run, const Execution& worker, const Notebook& notebook)
+ReplayPolicy::ReplayPolicy(const Run& run, const Execution& worker, const NoteIndex& notebook,
+                           const FileFacts& files)
     : run_(run),
       worker_(worker),
       notebook_(notebook),
+      files_(files),
       moment_(worker.is_on_way_back ? Moment{0, std::vector<std::uint64_t>(run.shape.depth())}
                                     : worker.now) {}
 
-bool Judge::is_mate(Rank rank) const {
+bool ReplayPolicy::is_mate(Rank rank) const {
   return run_.shape.pod_of(rank) == run_.shape.pod_of(worker_.rank);
 }
 
-bool Judge::is_before(const Moment& own, Rank other, const std::optional<Moment>& theirs) const {
+bool ReplayPolicy::is_before(const Moment& own, Rank other,
+                             const std::optional<Moment>& theirs) const {
   return theirs && precedes(run_.shape, worker_.rank, own, other, *theirs);
 }
 
 // From where the author makes its changes again. Null if it need not.
-const Moment* Judge::end_of_standing(const Author& author) const {
+const Moment* ReplayPolicy::end_of_standing(const Author& author) const {
   if (is_mate(author.rank)) return &worker_.start;
   return author.run == run_.id ? nullptr : &run_.origins.at(index(run_.shape.pod_of(author.rank)));
 }
 
-bool Judge::stands_after(const Moment& own, const Author& author,
-                         const std::optional<Moment>& theirs) const {
+bool ReplayPolicy::stands_after(const Moment& own, const Author& author,
+                                const std::optional<Moment>& theirs) const {
   const Moment* const end = end_of_standing(author);
   return author.rank != worker_.rank && is_before(own, author.rank, theirs) &&
          (end == nullptr || is_before(own, author.rank, *end));
 }
 
-bool Judge::is_followed(const Notes& notes) const {
+bool ReplayPolicy::is_followed(const Notes& notes) const {
   return any(notes, [&](const Author& author, const Note& note) {
     return stands_after(moment_, author, note.last) && begins_with_standing_change(author, note);
   });
 }
 
-bool Judge::begins_with_standing_change(const Author& author, const Note& note) const {
+bool ReplayPolicy::begins_with_standing_change(const Author& author, const Note& note) const {
   const Moment* const end = end_of_standing(author);
   return end == nullptr || note.first.boundaries < end->boundaries;
 }
 
-bool Judge::has_ended_stretch() const {
+bool ReplayPolicy::has_ended_stretch() const {
   return !worker_.has_observed &&
          (worker_.is_on_way_back || notebook_.has_ended({run_.id, worker_.rank}, moment_.stretch));
 }
 
-bool Judge::is_repeat(const std::string& name) const {
+bool ReplayPolicy::is_repeat(const std::string& name) const {
   if (worker_.has_observed) return false;
   const auto is_behind = [&](const Moment& origin) {
     return moment_.boundaries.front() < origin.boundaries.front();
@@ -115,7 +100,7 @@ bool Judge::is_repeat(const std::string& name) const {
 
 // A rank that comes to another host's own disk writes its files there on its way back, whatever
 // an earlier rank has left under their names.
-bool Judge::is_outdone(const std::string& name, Kind kind) const {
+bool ReplayPolicy::is_outdone(const std::string& name, Kind kind) const {
   const Moment& own = kind == Kind::kRemove ? moment_ : worker_.now;
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return stands_after(own, author, replaces(kind) ? note.last : note.replaced);
@@ -123,7 +108,7 @@ bool Judge::is_outdone(const std::string& name, Kind kind) const {
 }
 
 // A database orders its writers itself, by locks.
-bool Judge::may_undo_unheard(const std::string& name, const Moment& opened) const {
+bool ReplayPolicy::may_undo_unheard(const std::string& name, const Moment& opened) const {
   const Notes& notes = notebook_.notes_on(name);
   const bool is_unheard = any(notes, [&](const Author& author, const Note& note) {
     return author.rank == worker_.rank && note.has_unheard_edits;
@@ -132,10 +117,10 @@ bool Judge::may_undo_unheard(const std::string& name, const Moment& opened) cons
     return !is_mate(author.rank) && (is_unheard || note.has_unheard_edits) &&
            (note.holder != Holder::kNobody || stands_after(opened, author, note.last));
   };
-  return any(notes, may_be_later) && !is_of_sqlite(name);
+  return any(notes, may_be_later) && !files_.is_database(name);
 }
 
-bool Judge::rests_on_lost_value(const std::string& name, std::uint64_t appends) const {
+bool ReplayPolicy::rests_on_lost_value(const std::string& name, std::uint64_t appends) const {
   const Notes& notes = notebook_.notes_on(name);
   const Stretch now = worker_.now.stretch;
   return any(notes, [&](const Author& author, const Note& note) {
@@ -153,7 +138,7 @@ bool Judge::rests_on_lost_value(const std::string& name, std::uint64_t appends) 
 // Names that a rename has joined share one fate, and so does all that is in a folder which this pod
 // is yet to rename or remove. A replay cannot tell which of a shared file's appends it has made,
 // nor write again what other pods had put into a file that it has since renamed or removed.
-bool Judge::is_overtaken(const std::string& name, Kind kind) const {
+bool ReplayPolicy::is_overtaken(const std::string& name, Kind kind) const {
   const auto is_of_other_pod = [&](const Author& author, const Note& note) {
     return !is_mate(author.rank) && note.has_written && begins_with_standing_change(author, note);
   };
@@ -205,18 +190,18 @@ bool Judge::is_overtaken(const std::string& name, Kind kind) const {
 
 // A power cut can leave a file shorter than any change has. But the note of a change after the save
 // may outlive its bytes, and says nothing of those that were synced.
-bool Judge::is_intact(const Notes& notes, const std::string& name) const {
-  const std::optional<FileStamp> stamp = stamp_of_link(name);
-  return stamp && any(notes, [&](const Author& author, const Note& note) {
+bool ReplayPolicy::is_intact(const Notes& notes, const std::string& name) const {
+  const std::optional<Found> file = files_.at(name);
+  return file && any(notes, [&](const Author& author, const Note& note) {
            const Moment* const end = end_of_standing(author);
            const bool is_beyond_save = end != nullptr && note.last.boundaries >= end->boundaries;
-           return note.has_written && (!stamp->is_file() || note.holder != Holder::kNobody ||
-                                       note.size_left.value_or(0) <= stamp->size ||
-                                       (is_beyond_save && stamp->size > 0));
+           return note.has_written &&
+                  (!file->is_file || note.holder != Holder::kNobody ||
+                   note.size_left.value_or(0) <= file->size || (is_beyond_save && file->size > 0));
          });
 }
 
-bool Judge::is_filled(const std::string& name) const {
+bool ReplayPolicy::is_filled(const std::string& name) const {
   const Stretch start = worker_.start.stretch;
   return any_on_or_within(notebook_, name, [&](const Author& author, const Note& note) {
     return is_mate(author.rank) && note.has_written &&
@@ -225,7 +210,7 @@ bool Judge::is_filled(const std::string& name) const {
 }
 
 // gfortran opens to edit by default, and cuts the file off behind what it writes.
-bool Judge::keeps_from_edit(const std::string& name) const {
+bool ReplayPolicy::keeps_from_edit(const std::string& name) const {
   const Notes& notes = notebook_.notes_on(name);
   // Pod-mates may read what each outer superstep writes for its inner ones.
   const auto is_written_again = [&](const Author& author, const Note& note) {
@@ -234,13 +219,13 @@ bool Judge::keeps_from_edit(const std::string& name) const {
   };
   return any(notes, [](const Author&, const Note& note) { return note.has_altered; }) &&
          is_filled(name) && is_intact(notes, name) && !is_held_by(notes, Holder::kOther) &&
-         !any(notes, is_written_again) && !is_of_sqlite(name) &&
+         !any(notes, is_written_again) && !files_.is_database(name) &&
          !any(notes, [](const Author&, const Note& note) { return note.is_database; });
 }
 
 // For the way back: whether the change would destroy what supersteps before the save have written,
 // or merely make a file anew that others may be reading.
-bool Judge::is_saved(const std::string& name, Kind kind) const {
+bool ReplayPolicy::is_saved(const std::string& name, Kind kind) const {
   const Notes& notes = notebook_.notes_on(name);
   const auto is_held = [&](const std::string& one) {
     return is_held_by(notebook_.notes_on(one), Holder::kWorker);
@@ -249,7 +234,7 @@ bool Judge::is_saved(const std::string& name, Kind kind) const {
     return note.first_removal && !note.renamed_with.empty() &&
            (is_held(name) || std::ranges::any_of(note.renamed_with, is_held));
   };
-  if (!stamp_of_link(name)) return any(notes, is_held_under_new_name);
+  if (!files_.at(name)) return any(notes, is_held_under_new_name);
   if (kind == Kind::kEdit) return keeps_from_edit(name);
   if (!replaces(kind) || !is_intact(notes, name) || is_held_by(notes, Holder::kOther)) return false;
 
@@ -265,31 +250,31 @@ bool Judge::is_saved(const std::string& name, Kind kind) const {
 
 // For a replay: whether this was the file's last change, so that all readers find it right as it
 // is. A removal counts if it made way for a folder's rename.
-bool Judge::is_still_shown(const std::string& name, Kind kind) const {
+bool ReplayPolicy::is_still_shown(const std::string& name, Kind kind) const {
   const Notes& notes = notebook_.notes_on(name);
   const auto found = notes.find({run_.id, worker_.rank});
-  const std::optional<FileStamp> stamp = stamp_of_link(name);
-  if (found == notes.end() || !stamp || !replaces(kind)) return false;
+  const std::optional<Found> file = files_.at(name);
+  if (found == notes.end() || !file || !replaces(kind)) return false;
   const Note& own = found->second;
-  if (kind == Kind::kRemove && (!stamp->is_folder() || own.renamed_with.empty())) return false;
+  if (kind == Kind::kRemove && (!file->is_folder || own.renamed_with.empty())) return false;
   // A pod-mate that has moved to this disk writes its earlier versions here for the first time.
   const auto is_later = [&](const Author& author, const Note& note) {
     return author.run == run_.id && is_mate(author.rank) &&
            (note.last.stretch > moment_.stretch || note.made_in > own.made_in);
   };
-  return own.size_left && (stamp->is_folder() || stamp->size == own.size_left) &&
+  return own.size_left && (file->is_folder || file->size == own.size_left) &&
          own.holder == Holder::kNobody && !own.has_versions && !own.rests_on_observation &&
          !any_on_or_within(notebook_, name, is_later);
 }
 
 // For a name of which the worker has no note, because another was the first to make it, or because
 // it is random, or came with a renamed folder.
-bool Judge::shares_fate_of_folder(const std::string& name, Kind kind) const {
-  if (kind == Kind::kMake && !stamp_of_link(name) && is_ahead(name, false))
+bool ReplayPolicy::shares_fate_of_folder(const std::string& name, Kind kind) const {
+  if (kind == Kind::kMake && !files_.at(name) && is_ahead(name, false))
     return is_overtaken(name, kind);
   const std::vector<std::string> folders = folders_above(name);
   if (folders.empty() || !has_ended_stretch()) return false;
-  if (!stamp_of(folders.front())) return is_overtaken(name, kind);
+  if (!files_.leads_anywhere(folders.front())) return is_overtaken(name, kind);
   return kind == Kind::kRemove && std::ranges::any_of(folders, [&](const std::string& folder) {
            const auto has_come_by_rename = [](const Author&, const Note& note) {
              return note.size_left && !note.renamed_with.empty();
@@ -301,7 +286,7 @@ bool Judge::shares_fate_of_folder(const std::string& name, Kind kind) const {
 
 // Whether a replay has changed the file itself, at or before this moment, since this rank's last
 // change reached it.
-bool Judge::is_taken_back(const Notes& notes) const {
+bool ReplayPolicy::is_taken_back(const Notes& notes) const {
   const auto own = notes.find({run_.id, worker_.rank});
   if (own == notes.end()) return false;
   return any(notes, [&](const Author& author, const Note& note) {
@@ -313,30 +298,30 @@ bool Judge::is_taken_back(const Notes& notes) const {
 }
 
 // A new host rightly has none. But an upgrade is attended, and 0.4.0 kept none anywhere.
-bool Judge::expects_notes_on(const std::string& name) const {
+bool ReplayPolicy::expects_notes_on(const std::string& name) const {
   const bool may_be_upgrade = run_.may_differ && worker_.view == ViewNumber{};
   return worker_.is_on_way_back && (run_.sees_all_files || may_be_upgrade) &&
          run_.origins.front().stretch > 0 && notebook_.notes_on(name).empty();
 }
 
 // A program that clears a folder also meets what its user has put there since.
-bool Judge::lacks_notes_for(const std::string& name, Kind kind) const {
+bool ReplayPolicy::lacks_notes_for(const std::string& name, Kind kind) const {
   if (!replaces(kind) || !expects_notes_on(name)) return false;
   const auto has_earlier_write = [&](const auto& entry) {
     return any(entry.second, [&](const Author& author, const Note& note) {
       return author.run != run_.id && note.has_written;
     });
   };
-  const std::optional<FileStamp> stamp = stamp_of_link(name);
-  return stamp && stamp->is_file() && stamp->size > 0 &&
+  const std::optional<Found> file = files_.at(name);
+  return file && file->is_file && file->size > 0 &&
          (kind == Kind::kReplace || std::ranges::none_of(notebook_.all(), has_earlier_write));
 }
 
-Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
+Verdict ReplayPolicy::verdict_on(const std::string& name, Kind kind) const {
   using enum Verdict;
   const Notes& notes = notebook_.notes_on(name);
   if (!is_repeat(name) && shares_fate_of_folder(name, kind)) return kOvertaken;
-  if (notes.empty() || was_removed_from_outside(notebook_, name)) return kMakeIt;
+  if (notes.empty() || was_removed_from_outside(notebook_, files_, name)) return kMakeIt;
   if (kind == Kind::kAppend && is_held_by(notes, Holder::kOther)) return kMakeIt;
   if (!is_repeat(name)) return is_outdone(name, kind) ? kOvertaken : kMakeIt;
   if (worker_.is_on_way_back && is_saved(name, kind)) return kOvertaken;
@@ -358,19 +343,19 @@ Verdict Judge::verdict_on(const std::string& name, Kind kind) const {
   return needs_order && is_followed(notes) ? kSpoilt : kMakeIt;
 }
 
-bool Judge::is_made_again(const Author& author, const std::optional<Moment>& change) const {
+bool ReplayPolicy::is_made_again(const Author& author, const std::optional<Moment>& change) const {
   const Moment* const end = end_of_standing(author);
   return change && end != nullptr && change->boundaries >= end->boundaries;
 }
 
-bool Judge::is_emptied_again(const std::string& name) const {
+bool ReplayPolicy::is_emptied_again(const std::string& name) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return is_made_again(author, note.replaced) || is_made_again(author, note.last_cut) ||
            note.was_emptied_on_way_back;
   });
 }
 
-bool Judge::cannot_have_shrunk(const std::string& name) const {
+bool ReplayPolicy::cannot_have_shrunk(const std::string& name) const {
   const auto may_have_cut = [&](const Author& author, const Note& note) {
     const auto is_since = [&](const std::optional<Moment>& change) {
       return change && !precedes(run_.shape, author.rank, *change, worker_.rank, worker_.start);
@@ -380,7 +365,7 @@ bool Judge::cannot_have_shrunk(const std::string& name) const {
   return is_filled(name) && !any(notebook_.notes_on(name), may_have_cut) && !is_ahead(name, false);
 }
 
-bool Judge::is_emptied_later(const std::string& name) const {
+bool ReplayPolicy::is_emptied_later(const std::string& name) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return !is_mate(author.rank) && note.renamed_with.empty() && !note.first_removal &&
            stands_after(worker_.now, author, note.replaced);
@@ -388,8 +373,8 @@ bool Judge::is_emptied_later(const std::string& name) const {
 }
 
 // Whether this execution would append what that one has, and the file has lost none of it.
-bool Judge::is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
-                       std::uint64_t size) const {
+bool ReplayPolicy::is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
+                              std::uint64_t size) const {
   // As by a power cut. What has been appended since may hide that.
   const auto has_found_it_cut = [&](const Author& other, const Note& theirs) {
     return other.run > author.run && theirs.least_size_found.value_or(size) < size_left;
@@ -399,8 +384,8 @@ bool Judge::is_trusted(const Author& author, const Notes& notes, std::uint64_t s
          !any(notes, has_found_it_cut) && !is_held_by(notes, Holder::kOther);
 }
 
-bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t number,
-                         std::uint64_t size) const {
+bool ReplayPolicy::holds_append(const std::string& name, Kind kind, std::uint64_t number,
+                                std::uint64_t size) const {
   const Notes& notes = notebook_.notes_on(name);
   if (worker_.is_on_way_back) {
     return kind == Kind::kAppend && is_repeat(name) && is_intact(notes, name) &&
@@ -409,7 +394,8 @@ bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t numbe
            });
   }
   const auto edits_again = [&](const Author& author, const Note& note) {
-    return kind == Kind::kEdit && (is_made_again(author, note.last_edit) || is_of_sqlite(name));
+    return kind == Kind::kEdit &&
+           (is_made_again(author, note.last_edit) || files_.is_database(name));
   };
   const auto holds = [&](const Author& author, const Note& note) {
     return note.holder == Holder::kNobody && note.first.stretch <= moment_.stretch &&
@@ -419,7 +405,7 @@ bool Judge::holds_append(const std::string& name, Kind kind, std::uint64_t numbe
   return any(notes, holds) && !any(notes, edits_again) && !is_emptied_again(name);
 }
 
-bool Judge::is_replaced_ahead(const std::string& name) const {
+bool ReplayPolicy::is_replaced_ahead(const std::string& name) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     const bool may_have_moved_it = note.first_removal && !note.renamed_with.empty();
     return author.run == run_.id && author.rank != worker_.rank && note.has_written &&
@@ -428,7 +414,7 @@ bool Judge::is_replaced_ahead(const std::string& name) const {
   });
 }
 
-bool Judge::is_changed_behind(const std::string& name) const {
+bool ReplayPolicy::is_changed_behind(const std::string& name) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return author.run == run_.id && author.rank != worker_.rank && note.has_written &&
            precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.now) &&
@@ -436,7 +422,7 @@ bool Judge::is_changed_behind(const std::string& name) const {
   });
 }
 
-bool Judge::is_ahead(const std::string& name, bool counts_edits) const {
+bool ReplayPolicy::is_ahead(const std::string& name, bool counts_edits) const {
   const auto is_later = [&](const Author& author, const std::optional<Moment>& theirs) {
     if (author.rank == worker_.rank)
       return theirs && theirs->stretch >= worker_.now.stretch && is_repeat(name);
@@ -454,7 +440,7 @@ bool Judge::is_ahead(const std::string& name, bool counts_edits) const {
          });
 }
 
-bool Judge::is_only_in_shadows(const std::string& name) const {
+bool ReplayPolicy::is_only_in_shadows(const std::string& name) const {
   const auto has_changed = [&](const Author& author, const Note& note) {
     if (author.run != run_.id) return false;
     if (is_mate(author.rank)) return note.noted_in == worker_.view;
@@ -473,7 +459,7 @@ bool Judge::is_only_in_shadows(const std::string& name) const {
 }
 
 // Only a name that was used once tells which bytes are meant.
-bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
+bool ReplayPolicy::is_to_be_undone(const Rename& rename, const Author& author) const {
   const Notes& sources = notebook_.notes_on(rename.from);
   const Notes& targets = notebook_.notes_on(rename.to);
   if (!sources.contains(author) || !targets.contains(author)) return false;
@@ -498,11 +484,11 @@ bool Judge::is_to_be_undone(const Rename& rename, const Author& author) const {
     return note.has_written && begins_with_standing_change(other, note);
   };
   return is_made_again && !any(sources, is_later) && !any(targets, is_later) &&
-         any_on_or_within(notebook_, rename.from, stands) && !stamp_of_link(rename.from) &&
-         stamp_of_link(rename.to);
+         any_on_or_within(notebook_, rename.from, stands) && !files_.at(rename.from) &&
+         files_.at(rename.to);
 }
 
-std::vector<Judge::Rename> Judge::renames_to_undo() const {
+std::vector<ReplayPolicy::Rename> ReplayPolicy::renames_to_undo() const {
   std::vector<Rename> renames;
   for (const auto& [name, notes] : notebook_.all()) {
     for (const auto& [author, note] : notes) {
@@ -514,18 +500,18 @@ std::vector<Judge::Rename> Judge::renames_to_undo() const {
   return renames;
 }
 
-std::vector<std::string> Judge::later_names(const std::string& name) const {
+std::vector<std::string> ReplayPolicy::later_names(const std::string& name) const {
   std::vector<std::string> found;
   std::set<std::string> passed;
   for (std::vector unvisited{name}; !unvisited.empty();) {
     const std::string next = std::move(unvisited.back());
     unvisited.pop_back();
-    if (stamp_of_link(next)) {
+    if (files_.at(next)) {
       if (std::ranges::find(found, next) == found.end()) found.push_back(next);
       continue;
     }
     for (const std::string& moved : folders_above(next + '/')) {
-      if (stamp_of_link(moved) || !passed.insert(moved).second) continue;
+      if (files_.at(moved) || !passed.insert(moved).second) continue;
       for (const auto& [author, note] : notebook_.notes_on(moved)) {
         for (const std::string& other : note.renamed_with)
           unvisited.push_back(other + next.substr(moved.size()));
@@ -535,7 +521,7 @@ std::vector<std::string> Judge::later_names(const std::string& name) const {
   return found;
 }
 
-std::optional<std::string> Judge::consumed_file_in(const std::string& folder) const {
+std::optional<std::string> ReplayPolicy::consumed_file_in(const std::string& folder) const {
   const auto has_consumed = [&](const Author& author, const Note& note) {
     return author.rank == worker_.rank && note.has_consumed &&
            note.first_removal == worker_.now.stretch &&
@@ -549,38 +535,21 @@ std::optional<std::string> Judge::consumed_file_in(const std::string& folder) co
        at != notebook_.all().end() && at->first.starts_with(prefix); ++at) {
     const auto& [name, notes] = *at;
     if (name.find('/', prefix.size()) == name.npos && any(notes, has_consumed) &&
-        any(notes, stands) && !stamp_of_link(name))
+        any(notes, stands) && !files_.at(name))
       return name;
   }
   return std::nullopt;
 }
 
-// Its files are renamed drafts, of which there are no notes.
-bool Judge::is_needed_by_zarr_array(const std::string& name) const {
-  namespace fs = std::filesystem;
-  const fs::path path = name;
-  if (!stamp_of_link(name)) return false;
-  if (is_zarr_array_of(run_.job, path.parent_path())) return true;
-  const fs::path root = path.filename() == ".zgroup" ? path.parent_path() : path;
-  std::error_code no_folder;
-  if (fs::is_symlink(root, no_folder)) return false;
-  if (is_zarr_array_of(run_.job, root)) return true;
-  for (fs::recursive_directory_iterator at(root, no_folder), end; at != end;
-       at.increment(no_folder)) {
-    if (at->is_directory(no_folder) && is_zarr_array_of(run_.job, *at)) return true;
-  }
-  return false;
-}
-
-bool Judge::was_published_here(const std::string& name) const {
-  return stamp_of_link(name) &&
+bool ReplayPolicy::was_published_here(const std::string& name) const {
+  return files_.at(name) &&
          any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
            return author.rank == worker_.rank && note.has_written && !note.renamed_with.empty() &&
                   note.last.stretch == worker_.now.stretch;
          });
 }
 
-bool Judge::was_removed_for_good(const std::string& name) const {
+bool ReplayPolicy::was_removed_for_good(const std::string& name) const {
   const auto is_past = [&](const Author& author, const Note& note) {
     return precedes(run_.shape, author.rank, note.last, worker_.rank, worker_.start);
   };
@@ -592,7 +561,7 @@ bool Judge::was_removed_for_good(const std::string& name) const {
   });
 }
 
-bool Judge::has_other_change_since(const std::string& name, const Moment& earlier) const {
+bool ReplayPolicy::has_other_change_since(const std::string& name, const Moment& earlier) const {
   return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
     return author.rank != worker_.rank &&
            !precedes(run_.shape, author.rank, note.last, worker_.rank, earlier) &&

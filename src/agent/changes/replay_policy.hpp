@@ -1,9 +1,10 @@
 // The rule for a worker that has started again: it does not repeat a change to a file that a change
 // which stands has followed, or that the file still shows. A change stands unless a rollback or a
-// resume has its rank make it again. See journal/replayed-changes.md.
+// resume has its rank make it again. Each answer depends only on what the policy is given, and it
+// does no I/O. See journal/replayed-changes.md.
 #pragma once
 
-#include "agent/changes/notebook.hpp"
+#include "agent/changes/note.hpp"
 
 namespace polder::changes {
 
@@ -17,7 +18,20 @@ enum class Kind : std::uint8_t {
 
 constexpr bool replaces(Kind kind) { return kind >= Kind::kReplace; }
 
-bool is_of_sqlite(std::string name);
+struct Found {
+  std::uint64_t size = 0;
+  bool is_file = false;
+  bool is_folder = false;
+};
+
+// All that the policy knows of the files themselves.
+class FileFacts {
+ public:
+  virtual ~FileFacts() = default;
+  virtual std::optional<Found> at(const std::string& name) const = 0;  // a link is not followed
+  virtual bool leads_anywhere(const std::string& name) const = 0;
+  virtual bool is_database(const std::string& name) const = 0;
+};
 
 struct Run {
   std::uint64_t id = 0;
@@ -49,9 +63,10 @@ enum class Verdict : std::uint8_t {
   kSpoilt,     // a change that stands was made on top of a replay that had not caught up
 };
 
-class Judge {
+class ReplayPolicy {
  public:
-  Judge(const Run& run, const Execution& worker, const Notebook& notebook);
+  ReplayPolicy(const Run& run, const Execution& worker, const NoteIndex& notebook,
+               const FileFacts& files);
 
   Verdict verdict_on(const std::string& name, Kind kind) const;
 
@@ -131,9 +146,6 @@ class Judge {
   // A worker on its way back repeats code from anywhere before its save, so that counts as first.
   const Moment& moment_of_changes() const { return moment_; }
 
-  // Whether it is a file or a folder of an array that the job has written, and that is still there.
-  bool is_needed_by_zarr_array(const std::string& name) const;
-
  private:
   bool is_mate(Rank rank) const;
   bool is_before(const Moment& own, Rank other, const std::optional<Moment>& theirs) const;
@@ -153,7 +165,8 @@ class Judge {
 
   const Run& run_;
   const Execution& worker_;
-  const Notebook& notebook_;
+  const NoteIndex& notebook_;
+  const FileFacts& files_;
   Moment moment_;
 };
 

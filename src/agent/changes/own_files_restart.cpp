@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/changes/disk_facts.hpp"
 #include "agent/changes/own_files.hpp"
 #include "model/errors.hpp"
 

@@ -49,6 +49,12 @@ The first rule looked only at other pods' later changes. Testing by a model brok
 We again weighed making every change only once. It would break pod-mates that pass values through one name, and static tools that read a scratch file, so a pod's own files with several versions are still written again.
 The host of an MPI program had passed through this rule by oversight, on top of its own. It now says that it keeps its own order.
 
+## The policy as a pure function
+
+`ReplayPolicy` is given the notes and three facts on a file, and does no I/O. `replay_policy_test.cpp` draws programs of six ranks that replace, remove, rename, append and edit, crashes their pods at random, and compares the files with a serial run.
+Without the policy, most such runs are wrong. With it, the first 10,000 found [two ways to double a row](bugs/replay-doubles-a-row-of-a-log-that-was-emptied.md) that no test with processes had.
+The test notes changes as the agent does, but by code of its own, and it has no way back and no resume.
+
 ## The race that is left
 
 A replay finds no later note and opens the file. Another pod then makes its first change. Only a lock could prevent that. But each note comes before its change, so the agent reads the notes again once the replay has closed the file, and [takes all pods back](going-back.md) if a later one has come.

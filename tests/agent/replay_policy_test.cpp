@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <random>
+#include <utility>
 
 namespace polder::changes {
 namespace {
@@ -54,7 +56,7 @@ Program draw_program(std::mt19937& random) {
       std::vector<Action>& actions = program.at(step).at(rank);
       const std::size_t way = random() % 3;
       if (name == "/out/table") {
-        actions.push_back({Kind::kEdit, name, bytes});
+        actions.push_back({Kind::kEdit, name, bytes});  // through a mapping
       } else if (name == "/out/log" || (name == "/out/emptied" && way > 0)) {
         actions.push_back({Kind::kAppend, name, bytes});
       } else if (way < 2) {
@@ -115,8 +117,9 @@ class Job : public FileFacts {
     Execution execution;
     Stretch sent = 0;  // supersteps
     std::size_t actions_done = 0;
-    std::map<std::string, Kind> changed;  // these two in this superstep
+    std::map<std::string, Kind> changed;  // these three in this superstep
     Files shadows;
+    bool has_left_out_append = false;
   };
 
   void start(std::size_t rank, ViewNumber view, Stretch save) {
@@ -185,6 +188,7 @@ class Job : public FileFacts {
     if (!action.source.empty()) note(worker, action.source, Kind::kRemove, action.name);
     if (stays) {
       worker.shadows[action.name] = action.bytes;
+      worker.has_left_out_append |= action.kind == Kind::kAppend;
       files_.erase(action.source);
       return;
     }
@@ -208,6 +212,7 @@ class Job : public FileFacts {
               .has_written = kind != Kind::kRemove,
               .has_altered = true,
               .has_appended = kind == Kind::kAppend,
+              .has_unheard_edits = kind == Kind::kEdit,
               .noted_in = execution.view};
     if (replaces(kind)) note.replaced = execution.now;
     if (kind == Kind::kRemove) note.first_removal = execution.now.stretch;
@@ -217,6 +222,8 @@ class Job : public FileFacts {
     must_go_back_ |= heeds_policy_ && is_repeat && (kind != Kind::kRemove || at(name)) &&
                      policy_for(worker).is_outdone(name, kind);
     notes_.enter(name, author_of(worker), note);
+    must_go_back_ |=
+        heeds_policy_ && is_repeat && policy_for(worker).may_undo_unheard(name, execution.now);
     worker.changed[name] = kind;
   }
 
@@ -229,8 +236,9 @@ class Job : public FileFacts {
       if (notes_.notes_on(name).at(author_of(worker)).last.stretch <= now.stretch)
         left.made_in = worker.execution.view;
       notes_.enter(name, author_of(worker), left);
-      notes_.enter("", author_of(worker), {.last = {now.stretch}});
     }
+    if (std::exchange(worker.has_left_out_append, false) || !worker.changed.empty())
+      notes_.enter("", author_of(worker), {.last = {now.stretch}});
     worker.changed.clear();
     worker.shadows.clear();
     worker.actions_done = 0;
@@ -255,29 +263,17 @@ unsigned seed_count() {
 
 TEST(ReplayPolicy, LeavesTheFilesOfASerialRun) {
   unsigned gone_back = 0;
-  std::map<std::string, unsigned> wrong;
   for (unsigned seed = 0; seed < seed_count(); ++seed) {
     std::mt19937 random(seed);
     const Program program = draw_program(random);
     Job job(program, random, true);
     const std::optional<Files> files = job.run();
     gone_back += files ? 0 : 1;
-    if (!files) continue;
-    Files serial = run_serially(program), ours = *files;
-    for (const auto& [name, bytes] : *files) serial.try_emplace(name, "none");
-    for (const auto& [name, bytes] : serial) {
-      if (ours.try_emplace(name, "none").first->second == bytes || ++wrong[name] > 3) continue;
-      std::string story;
-      std::istringstream lines(job.story());
-      for (std::string line; std::getline(lines, line);)
-        if (line.starts_with("pod") || line.find(name.substr(0, name.find('.'))) != line.npos)
-          story += line + "\n";
-      ADD_FAILURE() << seed << " " << name << " is " << ours[name] << " not " << bytes << "\n"
-                    << story;
-    }
+    ASSERT_EQ(files.value_or(run_serially(program)), run_serially(program))
+        << "seed " << seed << "\n"
+        << job.story();
   }
-  for (const auto& [name, count] : wrong) fmt::print("{}: {}\n", name, count);
-  fmt::print("back: {}\n", gone_back);
+  RecordProperty("gone_back", static_cast<int>(gone_back));
   EXPECT_LT(gone_back, seed_count() / 20);
 }
 

@@ -483,3 +483,18 @@ def test_the_later_edit_in_place_stands(folder, opening, edit, size):
     folder.crash(awaits_rollback=False)
     folder.open("go")
     assert folder.finish()["table"].rstrip("\0") == "1"
+
+
+def test_an_append_to_a_log_that_was_emptied_is_not_repeated(folder):
+    body = """
+        for step in job.supersteps(3):
+            if (step.number, job.rank) in [(0, 4), (1, 0), (2, 3)]:
+                write("log", str(step.number), "a" if step.number else "w")
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(body)
+    folder.await_gate("go")
+    folder.crash()
+    folder.open("go")
+    assert folder.finish() == {"log": "012"}

@@ -348,11 +348,13 @@ bool ReplayPolicy::is_made_again(const Author& author, const std::optional<Momen
   return change && end != nullptr && change->boundaries >= end->boundaries;
 }
 
+bool ReplayPolicy::is_emptied_again_by(const Author& author, const Note& note) const {
+  return is_made_again(author, note.replaced) || is_made_again(author, note.last_cut) ||
+         note.was_emptied_on_way_back;
+}
+
 bool ReplayPolicy::is_emptied_again(const std::string& name) const {
-  return any(notebook_.notes_on(name), [&](const Author& author, const Note& note) {
-    return is_made_again(author, note.replaced) || is_made_again(author, note.last_cut) ||
-           note.was_emptied_on_way_back;
-  });
+  return any(notebook_.notes_on(name), std::bind_front(&ReplayPolicy::is_emptied_again_by, this));
 }
 
 bool ReplayPolicy::cannot_have_shrunk(const std::string& name) const {
@@ -402,7 +404,13 @@ bool ReplayPolicy::holds_append(const std::string& name, Kind kind, std::uint64_
            note.last_append >= Append{moment_.stretch, number} &&
            is_trusted(author, notes, note.last_append.size_left, size);
   };
-  return any(notes, holds) && !any(notes, edits_again) && !is_emptied_again(name);
+  const auto empties_again = [&](const Author& author, const Note& note) {
+    const bool was_left_out = author.run == run_.id && note.noted_in < worker_.view &&
+                              note.replaced && note.replaced->stretch < moment_.stretch;
+    return is_emptied_again_by(author, note) &&
+           (!was_left_out || note.last_cut || note.was_emptied_on_way_back);
+  };
+  return any(notes, holds) && !any(notes, edits_again) && !any(notes, empties_again);
 }
 
 bool ReplayPolicy::is_replaced_ahead(const std::string& name) const {

@@ -154,6 +154,7 @@ class ReplayPolicy {
                     const std::optional<Moment>& theirs) const;
   bool is_trusted(const Author& author, const Notes& notes, std::uint64_t size_left,
                   std::uint64_t size) const;
+  bool is_emptied_again_by(const Author& author, const Note& note) const;
   bool is_followed(const Notes& notes) const;
   bool begins_with_standing_change(const Author& author, const Note& note) const;
   bool is_overtaken(const std::string& name, Kind kind) const;

@@ -47,11 +47,11 @@ bool Fence::admits(const input_socket::Question& question) {
   if (!is_needed_) return true;
   const std::scoped_lock lock(mutex_);
   if (boot_time() >= end_) return false;  // for a replay, any answer may change a file
-  end_orphans();
   if (!may_undo_a_later_change(request)) {
     if (request.starts_child() && !holders_.empty()) hold(question.process);
     return true;
   }
+  end_orphans();
   if (fuse_ && fuse_->has_blown()) {
     has_killed_ |= !std::exchange(holders_, {}).empty();
     fuse_.reset();
@@ -90,12 +90,11 @@ void Fence::look_soon() {
   });
 }
 
-// The children of a worker that has been replaced must not go on beside its successor. That asks
-// its first question long after the old one was killed.
+// The children of a worker that has been replaced must not go on beside its successor.
 void Fence::end_orphans() {
-  if (std::exchange(starts_without_orphans_, starts_) == starts_) return;
   for (const auto& [process, holder] : holders_) {
-    if (holder.starts < starts_ && parent_of(holder.worker) == 0) fuse_->kill(process);
+    if (process != holder.worker && holder.starts < starts_ && parent_of(holder.worker) == 0)
+      fuse_->kill(process);
   }
 }
 
@@ -122,7 +121,6 @@ void Fence::look_at_holders() {
     }
   }
   lock.lock();
-  starts_without_orphans_ = 0;  // in case it was slow to die
   end_orphans();
   if (holders_.empty() || fuse_->has_blown()) return;
   is_changing ? look_soon() : let_go();

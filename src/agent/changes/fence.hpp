@@ -53,7 +53,6 @@ class Fence {
   Time last_change_;
   bool has_unheard_child_ = false;
   std::uint64_t starts_ = 0;
-  std::uint64_t starts_without_orphans_ = 0;
   bool has_killed_ = false;
 };
 

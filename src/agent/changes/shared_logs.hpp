@@ -3,7 +3,8 @@
 // a boundary, or is begun anew after a rename. See journal/refusing-in-calm-runs.md.
 #pragma once
 
-#include "agent/changes/judge.hpp"
+#include "agent/changes/notebook.hpp"
+#include "agent/changes/replay_policy.hpp"
 
 namespace polder::changes {
 

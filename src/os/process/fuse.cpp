@@ -41,10 +41,9 @@ Fuse::Fuse(BootTime deadline) {
   Pipe pipe = make_pipe();
   pipe_ = std::move(pipe.reading);
   postpone(deadline);
-  // In a group of its own, so that signals for the machine neither end it nor hold up renewals.
-  pid_ = spawn({.arguments = {"/proc/self/exe", "fuse"},
-                .descriptors = {{STDIN_FILENO, theirs.get()}, {STDOUT_FILENO, pipe.writing.get()}},
-                .own_group = true});
+  pid_ =
+      spawn({.arguments = {"/proc/self/exe", "fuse"},
+             .descriptors = {{STDIN_FILENO, theirs.get()}, {STDOUT_FILENO, pipe.writing.get()}}});
 }
 
 Fuse::~Fuse() {
@@ -90,7 +89,7 @@ void Fuse::kill(pid_t process) {
 }
 
 int run_fuse() {
-  sigset_t all;
+  sigset_t all;  // such as a drain's, to the machine's process group
   ::sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   ::prctl(PR_SET_NAME, "polder-fuse");

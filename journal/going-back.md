@@ -64,7 +64,7 @@ A boundary at which all arrays are closed waits only for a worker's neighbours. 
 |---|---|
 | wait before an append until all ranks have passed the last boundary | It must hold for every append, to a rank's own log too: the rank that is ahead cannot know that another is about to append for the first time. That makes every such boundary an open one, which the program can already ask for. |
 | wait only once the notes show a second writer | The second writer's first append still races. |
-| fail when a lagging rank finds a later rank's note | MEASURED |
+| fail when a lagging rank finds a later rank's note | It would fire by the clock, at any hour of a run, and no resume could mend the log. With eight ranks on a busy host, 424 and 608 of 1,600 rows came after a later superstep's when all appended, and 35 and 25 of 200 when they took turns. The notes cannot tell the first program, whose order is loose anyway, from the second. |
 | refuse every shared log in a job with closed boundaries | It breaks logs whose order does not matter, which work today. |
 
 So this lies outside the contract. A closed boundary promises no order between ranks that exchange nothing, and a program whose file depends on that order is not deterministic, which breaks the second rule. Any collective or open array at that boundary gives the order.

@@ -59,14 +59,13 @@ def start_writer(folder, name):  # noqa: F811
 
 @pytest.mark.parametrize("name", WRITERS)
 def test_a_machine_that_wakes_in_the_middle_of_a_change_writes_nothing(folder, name):  # noqa: F811
-    (*others, victim), writer = start_writer(folder, name)
+    (*_, victim), writer = start_writer(folder, name)
     level = folder.path / "out/level"
     signal_all([victim], signal.SIGSTOP)
     folder.await_gate("go", ranks=3)
-    signal_all(others, signal.SIGSTOP)  # so that nobody tells it
-    signal_all([victim], signal.SIGCONT)
+    signal_processes([writer], signal.SIGCONT)  # before its agent can hear of the eviction
     wait_until(lambda: has_exited(writer) or level.read_text() != "3", "the writer's end")
-    signal_all(others, signal.SIGCONT)
+    signal_all([victim], signal.SIGCONT)
     folder.open("go")
     assert folder.finish() == {"level": "3"}
 
@@ -87,7 +86,7 @@ def test_an_mpi_program_that_wakes_after_the_finish_writes_nothing(start_job, tm
     job = start_job(ONE_POD, lingerer, prefix=["env", "-C", tmp_path])
     wait_until(lambda: level.exists() and level.read_text() == "1", "the first level")
     with job.held():
-        *others, victim = members(wait_until_protected(job), 0)
+        victim = members(wait_until_protected(job), 0)[-1]
         assert level.read_text() == "1"
         signal_processes([victim["pid"]], signal.SIGSTOP)
     worker = victim["workers"][0]["pid"]

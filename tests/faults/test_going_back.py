@@ -4,8 +4,6 @@ import os
 import shutil
 import signal
 
-import pytest
-
 from cli.test_cluster_form import reserve_ports  # noqa: F401
 from faults.injuries import members, signal_all, wait_until_protected
 from faults.test_shared_files import folder  # noqa: F401
@@ -108,6 +106,7 @@ def test_a_replay_does_not_trust_notes_that_could_not_be_written(folder):  # noq
     body = """
         for step in job.supersteps(4):
             if (step.number, job.rank) in [(0, 3), (2, 0)]:
+                write("table", "a guess")  # or it would not be written again
                 write("table", str(step.number))
             if step.number in (1, 3):
                 gate(f"go{step.number}")

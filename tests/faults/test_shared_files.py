@@ -465,7 +465,8 @@ PWRITE = "os.pwrite(table, b'%d' % step.number, 0)"
             1,
         ),
     ],
-    ids="open large replaced mapped stream large-mapped held-later mapped-later opened-later".split(),
+    ids=["open", "large", "replaced", "mapped", "stream"]
+    + ["large-mapped", "held-later", "mapped-later", "opened-later"],
 )
 def test_the_later_edit_in_place_stands(folder, opening, edit, size):
     with (folder.path / "out/table").open("w") as table:

@@ -7,7 +7,7 @@ foreach(folder IN ITEMS core input output gis cluster)
 endforeach()
 
 add_library(flood_options STATIC options.cpp)
-target_link_libraries(flood_options PUBLIC flood_gis PRIVATE CLI11::CLI11)
+target_link_libraries(flood_options PUBLIC flood_gis PRIVATE polder::polder CLI11::CLI11)
 
 add_executable(polder-flood main.cpp)
 target_link_libraries(polder-flood PRIVATE flood_cluster flood_options)

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <CLI/CLI.hpp>
+#include <polder/local_path.hpp>
 
 #include "core/kernel.hpp"
 #include "core/results.hpp"
@@ -48,11 +49,14 @@ int usable_cores() {
 std::optional<Options> parse_options(int argc, char** argv) {
   Options options{.seed = kDefaultSeed};
   CLI::App app("Forecasts a river or coastal flood.");
-  auto* scenario = app.add_option("scenario", options.scenario, "A scenario file");
-  app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
+  auto* scenario = app.add_option("scenario", options.scenario, "A scenario file")
+                       ->check(polder::refusal_of_address);
+  app.add_option("--out", options.out, "The folder for gauges, rasters and the map")
+      ->check(polder::refusal_of_address);
   app.add_option("--repeat", options.repeat,
                  "An earlier run's forcing_used.csv, to get its bits again")
       ->type_name("FILE")
+      ->check(polder::refusal_of_address)
       ->needs(scenario);
   std::vector<std::string> settings;
   app.add_option("--set", settings, "A value in place of the scenario's, as inflow.1.factor=1.2")

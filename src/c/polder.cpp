@@ -411,7 +411,12 @@ size_t polder_observe(polder_step step, size_t (*look)(void* out, size_t capacit
   return value.size();
 }
 
-void polder_publish(const char* path) noexcept { polder::core::publish(path); }
+void polder_publish(const char* path) noexcept try {
+  polder::core::publish(path);
+} catch (const polder::UsageError& error) {
+  if (started != nullptr) started->fail(error.what());
+  exit_with(error.what());
+}
 
 void polder_show_progress(double now, double end, const char* unit, double start) noexcept {
   worker().show_progress(now, end, unit != nullptr ? unit : "", start, {});

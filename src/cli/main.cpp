@@ -6,6 +6,7 @@
 #include "cli/drill/check.hpp"
 #include "cli/drill/drill.hpp"
 #include "cli/launch/run.hpp"
+#include "cli/path_options.hpp"
 #include "cli/remote/transport/hub.hpp"
 #include "cli/remote/transport/relay.hpp"
 #include "cli/remote/transport/stand_in.hpp"
@@ -97,6 +98,7 @@ int dispatch(int count, char** words) {
   char** const dashes = std::find(words, end, std::string_view("--"));
   if (dashes != end) run_options.program.assign(dashes + 1, end);
   drill_options.trial.program = check_options.trial.program = run_options.program;
+  refuse_addresses_as_paths(app);
   try {
     app.parse(static_cast<int>(dashes - words), words);
   } catch (const CLI::Success& request) {

@@ -9,6 +9,7 @@
 #include "model/bytes.hpp"
 #include "model/errors.hpp"
 #include "os/ipc/input_socket.hpp"
+#include "polder/local_path.hpp"
 #include "worker/fingerprint.hpp"
 
 namespace polder {
@@ -19,7 +20,7 @@ using input_socket::Act;
 std::string tell_agent(Act act, const std::filesystem::path& path,
                        std::span<const input_socket::Part> parts = {}) {
   input_socket::Path answer{};
-  if (input_socket::ask(act, AT_FDCWD, path.c_str(), answer, parts) != nullptr)
+  if (input_socket::ask(act, AT_FDCWD, local_path(path).c_str(), answer, parts) != nullptr)
     return answer.data();
   throw UsageError(
       "cannot check input '" + path.string() +

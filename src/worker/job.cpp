@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "os/ipc/write_notice.hpp"
+#include "polder/local_path.hpp"
 #include "worker/process_worker.hpp"
 #include "worker/worker.hpp"
 
@@ -18,7 +19,9 @@ Job::~Job() noexcept(false) {
   if (std::uncaught_exceptions() == exceptions_) finish();
 }
 
-void core::publish(const char* path) { write_notice::tell_of_name(AT_FDCWD, path); }
+void core::publish(const char* path) {
+  write_notice::tell_of_name(AT_FDCWD, local_path(path).c_str());
+}
 
 bool run(Port& port, const std::function<void(Job&)>& program) try {
   Job job(port);

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "polder/local_path.hpp"
 #include "polder/zarr.hpp"
 #include "zarr/files.hpp"
 #include "zarr/writer.hpp"
@@ -32,6 +33,7 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const fs::path& folder, const 
       folder_(fs::absolute(folder)),
       written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))),
       threads_(one_by_one) {
+  if (const std::string why = refusal_of_address(folder); !why.empty()) job.fail(why);
   frames().settle(group_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "polder/local_path.hpp"
 #include "polder/zarr.hpp"
 #include "zarr/files.hpp"
 #include "zarr/writer.hpp"
@@ -50,6 +51,7 @@ Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path&
       info.name.find_first_of("/\\") != info.name.npos) {
     job.fail(fmt::format("'{}' cannot name a folder in a store. Rename the array", info.name));
   }
+  if (const std::string why = refusal_of_address(store); !why.empty()) job.fail(why);
   folder_ = fs::absolute(store) / info.name;
   if (info.per_pod) folder_ += fmt::format("_pod{}", group_.index());
   written_ = job.state<Index>(fmt::format("writes of '{}'", info.name));

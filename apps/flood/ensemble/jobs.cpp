@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <polder/local_path.hpp>
 
 #include "core/updates.hpp"
 #include "ensemble/provenance.hpp"
@@ -40,7 +41,10 @@ Words job_of(const Jobs& jobs, const Member& member) {
     if (sign != std::string::npos) words.push_back(word.substr(sign + 1));
     const std::string& option = words.end()[-2];
     if (option == "--join") refuse(option, "an ensemble needs one launcher. Use --hosts or Slurm.");
-    if (option == "--collect") words.back() = member.folder(jobs.out);
+    if (option == "--collect") {
+      polder::local_path(words.back());  // as `polder run` never sees it
+      words.back() = member.folder(jobs.out);
+    }
     if (option == "--dir" || option == "--scratch" || option == "--archive")
       words.back() = fs::path(words.back()) / member.name;
   }

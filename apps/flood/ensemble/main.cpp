@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <polder/local_path.hpp>
 #include <set>
 
 #include "core/parallel.hpp"
@@ -24,9 +25,14 @@ struct Request {
 };
 
 void add_options(CLI::App& app, Request& request) {
-  app.add_option("scenario", request.jobs.scenario, "A scenario file")->required();
-  app.add_option("members", request.members, "A CSV file with a row for each member")->required();
-  app.add_option("--out", request.jobs.out, "The folder for all results");
+  app.add_option("scenario", request.jobs.scenario, "A scenario file")
+      ->check(polder::refusal_of_address)
+      ->required();
+  app.add_option("members", request.members, "A CSV file with a row for each member")
+      ->check(polder::refusal_of_address)
+      ->required();
+  app.add_option("--out", request.jobs.out, "The folder for all results")
+      ->check(polder::refusal_of_address);
   app.add_option("--set", request.settings, "For all members, as for polder-flood")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);

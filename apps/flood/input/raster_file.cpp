@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <polder/input.hpp>
+#include <polder/local_path.hpp>
 #include <regex>
 
 #include "input/labelled_array.hpp"
@@ -121,7 +122,9 @@ void declare_files_of(GDALDataset& dataset) {
   for (int index = 0; index < (all.size() <= kMostFilesAtOnce ? all.size() : 1); ++index) {
     // Merely looking at a raster in QGIS adds statistics and overviews beside it.
     const std::string file = all[index];
-    if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) polder::InputInParts{file};
+    if (file.ends_with(".aux.xml") || file.ends_with(".ovr")) continue;
+    // GDAL itself reads a virtual raster's source such as /vsizip/tiles.zip/a.tif.
+    if (polder::refusal_of_address(file).empty()) polder::InputInParts{file};
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <polder/local_path.hpp>
 #include <sstream>
 
 #include "input/mistakes.hpp"
@@ -135,6 +136,8 @@ bool Section::flag(std::string_view key, bool if_left_out) const {
 }
 
 std::string Section::location(std::string_view key) const {
+  const std::string refusal = polder::refusal_of_address(text(key));
+  if (!refusal.empty()) refuse(place(key), "{}: {}", key, refusal);
   return file_.parent_path() / text(key);
 }
 

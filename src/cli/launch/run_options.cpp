@@ -142,7 +142,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   // off because it needs a list of all hosts. Turn it on for over 150 (journal/envoys.md).
   app.add_option("--peers", options.peer_file,
                  "Every machine's address, one a line. For large jobs")
-      ->check(CLI::ExistingFile);
+      ->type_name("FILE")
+      ->check(CLI::Validator(CLI::ExistingFile).description(""));
   // It chooses who is left over as a spare. It is off because machines are taken to be alike. Turn
   // it on for a slower one (journal/recovery.md has what spares gain).
   app.add_flag("--standby", options.standby, "Be a spare if the job can do without it");

@@ -14,6 +14,6 @@ The first version failed a calm job whose `gzip` ran with no environment, and on
 Removals are posted as promptly as writes, and an update for a lost agent blames nobody.
 
 **Cost.** About ten system calls for each name that a worker removes or renames under `--collect`. Each start of a program reads its header. A job fails with status 1 if its own tool behind `env -i` deletes a worker's file that
-has not arrived. [Some deletions](some-deletions-of-results-go-unseen.md) still go unseen.
+has not arrived. Those excuses [hid other deletions](some-deletions-of-results-go-unseen.md), and are gone.
 
 **Test.** `test_a_result_that_somebody_else_deletes_is_missed` in `tests/launch/test_deleted_results.py`.

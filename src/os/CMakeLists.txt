@@ -35,6 +35,7 @@ add_library(
   files/line_sink.cpp
   files/reserve.cpp
   files/time_stamps.cpp
+  files/writers.cpp
   ipc/agent_end.cpp
   ipc/arena.cpp
   ipc/input_listener.cpp

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "os/ipc/write_notice.hpp"
+#include "polder/collection.hpp"
 #include "polder/local_path.hpp"
 #include "worker/process_worker.hpp"
 #include "worker/worker.hpp"
@@ -22,6 +23,8 @@ Job::~Job() noexcept(false) {
 void core::publish(const char* path) {
   write_notice::tell_of_name(AT_FDCWD, local_path(path).c_str());
 }
+
+bool await_collection() { return write_notice::await_delivery(); }
 
 bool run(Port& port, const std::function<void(Job&)>& program) try {
   Job job(port);

@@ -1,7 +1,6 @@
 """Results, and the books of `--collect`, that are deleted on a host before they have been sent."""
 
 import shutil
-import subprocess
 
 import pytest
 
@@ -13,7 +12,7 @@ from local_cluster import wait_until
 finish, host_letters, launch, ssh = order.finish, order.host_letters, order.launch, order.ssh
 
 
-def start_writing(lab, launch, then="pass"):
+def start_writing(lab, launch, then="pass", again=False):
     """Host a writes `table` and cannot send it. The job waits in the next superstep."""
     body = f"""
         import shutil
@@ -25,6 +24,8 @@ def start_writing(lab, launch, then="pass"):
                 {then}
     """
     job = launch(body)
+    if again:
+        return job
     job.wait_for_superstep(1)
     signal_relay(lab, "a", "STOP")
     (lab.shared / "write").touch()
@@ -64,15 +65,9 @@ def test_a_result_that_somebody_else_deletes_is_missed(lab, launch, deleted, is_
         "shutil.rmtree('results')",
         "os.system('rm -r results')",
         "os.rename('results', 'earlier')",
-        "subprocess.run(['gzip', 'results/table'], env={}); os.remove('results/table.gz')",
-        "os.system(SHARED + '/static-rm results/table')",
     ],
 )
 def test_the_job_may_delete_its_own(lab, launch, removal):
-    if "static" in removal:
-        source = "#include <unistd.h>\nint main(int n, char** words) { return unlink(words[1]); }"
-        command = ["cc", "-static", "-xc", "-", "-o", lab.shared / "static-rm"]
-        subprocess.run(command, input=source, text=True, check=True)
     job = start_writing(lab, launch, f"{removal}; os.makedirs('results', exist_ok=True)")
     wait_for_entry(lab, "a", b"table")
     (lab.shared / "finish").touch()
@@ -80,6 +75,40 @@ def test_the_job_may_delete_its_own(lab, launch, removal):
     go_on(lab)
     finish(job)
     assert names_in(lab.work / "results") == []
+
+
+def test_a_tool_that_is_not_heard_excuses_no_deletion(lab, launch):
+    job = start_writing(lab, launch, "subprocess.run(['true'], env={}); write('', 'ran')")
+    wait_for_entry(lab, "a", b"table")
+    (lab.shared / "finish").touch()
+    wait_until((lab.disk("a") / "results/ran").exists, "the tool")
+    (lab.disk("a") / "results/table").unlink()
+    go_on(lab)
+    result = job.finish()
+    assert result.status == 1 and "results/table was changed or removed" in result.stderr
+
+
+def test_a_removal_by_a_tool_that_is_not_heard_can_be_waived(lab, launch):
+    job = start_writing(lab, launch, "subprocess.run(['rm', 'results/table'], env={})")
+    wait_for_entry(lab, "a", b"table")
+    (lab.shared / "finish").touch()
+    wait_until(lambda: not (lab.disk("a") / "results/table").exists(), "the removal")
+    go_on(lab)
+    result = job.finish()
+    assert result.status == 1 and "results/table was changed or removed" in result.stderr
+    (lab.work / result.stderr.split()[-1]).touch()
+    finish(start_writing(lab, launch, "subprocess.run(['rm', 'results/table'], env={})", True))
+
+
+def test_a_copy_outlives_an_unheard_change_on_its_host(lab, launch):
+    job = start_writing(lab, launch)
+    signal_relay(lab, "a", "CONT")
+    job.wait_for_superstep(3)
+    wait_until((lab.work / "results/table").exists, "the copy")
+    (lab.disk("a") / "results/table").write_text("")
+    go_on(lab)
+    assert "results/table has changed on its host" in job.finish().stderr
+    assert (lab.work / "results/.polder-replaced-1-table").read_text() == "a's"
 
 
 def test_a_result_that_has_arrived_may_be_deleted_on_its_host(lab, launch):
@@ -120,11 +149,6 @@ def test_a_name_may_change_between_file_and_folder(lab, launch, first, last):
     assert (lab.work / "results" / last).read_text() == "2"
 
 
-UNSEEN = "some-deletions-of-results-go-unseen"
-
-
-# Not strict, as an update of the manifest may come between the two.
-@pytest.mark.xfail(strict=False, reason=UNSEEN)
 def test_the_last_bytes_of_an_open_result_are_missed(lab, launch):
     body = """
         for step in job.supersteps(4):
@@ -148,11 +172,24 @@ ON_EACH_HOST = """
 """
 
 
-@pytest.mark.xfail(strict=True, reason=UNSEEN)
 def test_a_result_that_is_deleted_after_a_run_without_collect_is_missed(lab, launch):
     finish(launch(ON_EACH_HOST, collect=False))
     (lab.disk("a") / "results/a").unlink()
     assert launch(ON_EACH_HOST).finish().status == 1
+
+
+def test_a_run_without_collect_may_remove_its_own(lab, launch):
+    body = """
+        for step in job.supersteps(6):
+            os.makedirs("results", exist_ok=True)
+            write("x", f"{host}.draft")
+            os.rename(f"results/{host}.draft", f"results/{host}{step.number}")
+            if step.number > 0:
+                os.remove(f"results/{host}{step.number - 1}")
+    """
+    finish(launch(body, collect=False))
+    finish(launch(body))
+    assert names_in(lab.work / "results") == ["a5", "b5", "c5"]
 
 
 def test_a_result_that_is_restored_after_a_run_without_collect_arrives(lab, launch):

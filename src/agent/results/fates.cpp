@@ -4,6 +4,7 @@ namespace polder::results {
 namespace {
 
 constexpr std::chrono::seconds kRemovalsKept{60};
+constexpr std::size_t kMostRemovals = 20'000;
 
 bool precedes(const Deed& earlier, const Deed& later) {
   const bool are_of_one_worker = earlier.machine == later.machine && earlier.start == later.start &&
@@ -25,18 +26,27 @@ void Fates::add(const Fates& other) {
   for (const auto& [path, deed] : other.removals) add(removals, path, deed);
 }
 
-bool Fates::has_removed(std::string_view path, const Deed& write) const {
+const Deed* Fates::removal_of(std::string_view path, const Deed& write) const {
   for (; !removals.empty() && path.starts_with('/'); path = path.substr(0, path.rfind('/'))) {
     const auto removal = removals.find(std::string(path));
-    if (removal != removals.end() && !precedes(removal->second, write)) return true;
+    if (removal != removals.end() && !precedes(removal->second, write)) return &removal->second;
   }
-  return false;
+  return nullptr;
 }
 
-void Fates::forget_old_removals(const std::string& collected) {
+void Fates::forget_old_removals(std::uint64_t run) {
   const FileTime oldest = FileTime::clock::now() - kRemovalsKept;
   std::erase_if(removals, [&](const auto& removal) {
-    return removal.first != collected && removal.second.heard < oldest;
+    return removal.second.place.run == run && removal.second.heard < oldest;
+  });
+}
+
+// The removal may also answer a write of another agent, so it goes only when there are too many.
+void Fates::forget_removed_writes() {
+  std::erase_if(writes, [&](const auto& write) {
+    if (!removal_of(write.first, write.second)) return false;
+    if (removals.size() > kMostRemovals) removals.erase(write.first);
+    return true;
   });
 }
 

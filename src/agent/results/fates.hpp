@@ -27,11 +27,13 @@ struct Fates {
   static void add(Deeds& deeds, const std::string& path, const Deed& deed);  // keeps the later
   void add(const Fates& other);
 
-  // Whether a removal may have come after that write.
-  bool has_removed(std::string_view path, const Deed& write) const;
-  // A removal is kept only for the writes whose notices are still on their way. That of the
-  // collected folder stays, as it may stand for a tool that is still at work.
-  void forget_old_removals(const std::string& collected);
+  // One that may have come after that write, or null.
+  const Deed* removal_of(std::string_view path, const Deed& write) const;
+  // A removal is kept for the writes whose notices are still on their way. Those of a run without
+  // `--collect` come whenever their host is back, so only removals of `run` grow old.
+  void forget_old_removals(std::uint64_t run);
+  // For a run without `--collect`, which may make and remove new names for days.
+  void forget_removed_writes();
 
   bool empty() const { return writes.empty() && removals.empty(); }
   POLDER_FIELDS(writes, removals)

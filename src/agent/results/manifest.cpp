@@ -181,7 +181,12 @@ bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   update.enter(listing);
   Fates fates = load<Fates>(directory_ / "fates").value_or(Fates());
   const bool had_fates = !fates.empty();
-  update.enter_absences(listing, real_folder_of(site_), fates);
+  const auto was_open =
+      load<std::set<std::string>>(directory_ / "open").value_or(std::set<std::string>());
+  update.enter_absences(listing, real_folder_of(site_), fates, was_open);
+  std::set<std::string> open = was_open;
+  update.note_open_files(listing, open);
+  if (open != was_open) post(directory_ / "open", open);
   if (update.has_news()) write(manifest);
   if (had_fates || !fates.empty()) post(directory_ / "fates", fates);
   if (is_new_launch) fs::resize_file(baseline, 0, gone);

@@ -6,6 +6,7 @@
 
 #include "agent/results/block_reader.hpp"
 #include "os/files/paths.hpp"
+#include "os/files/writers.hpp"
 
 namespace polder::results {
 namespace {
@@ -292,15 +293,37 @@ bool ManifestUpdate::has_lost_an_agent() const {
          });
 }
 
-// A tool that writes unheard also removes unheard. The notice of a removal may come late.
-void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fates& fates) {
-  if (entry.state == State::kLost && entry.place.run != manifest_.run) return;
-  if (fates.has_removed(path.native(), {entry.place})) return change_state(entry, State::kRemoved);
-  if (entry.state == State::kLost) return;
-  if (entry.place.steps.empty() || has_lost_an_agent() || !is_deleted(path))
+// A missing result is lost unless its removal was heard, if only later. What an earlier run has
+// lost, the present one cannot have removed.
+void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fates& fates,
+                                   bool was_open) {
+  const Deed* const removal = fates.removal_of(path.native(), {entry.place});
+  if (entry.state == State::kLost) {
+    if (removal && (entry.place.run == manifest_.run || removal->place.run != manifest_.run))
+      change_state(entry, State::kRemoved);
+    return;
+  }
+  const bool was_never_heard = entry.place.steps.empty();
+  // Its writer had passed no boundary since, so no save has that write, and a replay repeats it.
+  const bool is_taken_back = !entry.is_sealed && has_lost_an_agent();
+  if (removal || was_never_heard || is_taken_back || !is_deleted(path))
     return change_state(entry, State::kRemoved);
   change_state(entry, State::kLost);
-  if (!entry.is_sealed || entry.place.is_open_ended) entry.digest = {};  // it may have grown
+  if (!entry.is_sealed || entry.place.is_open_ended || was_open)
+    entry.digest = {};  // it may have grown
+}
+
+// Each opening is heard, so no other file need be asked. One that is closed by now may have grown
+// since it was listed.
+void ManifestUpdate::note_open_files(const Listing& listing, std::set<std::string>& open) const {
+  const std::set<std::string> before = std::exchange(open, {});
+  for (const ListedFile& file : listing.files) {
+    if (!before.contains(file.name) && !notice_for(file)) continue;
+    if (is_open_for_writing(file.real) ||
+        !stamp_of(file.real).value_or(FileStamp()).is_untouched_since(file.stamp)) {
+      open.insert(file.name);
+    }
+  }
 }
 
 // Whether the writer's agent has posted all that it heard before the file was first missed.
@@ -314,14 +337,15 @@ bool ManifestUpdate::is_heard_out(const Deed& write, const Fates::Deeds& missed,
          (serial == serial_ && before != missed.end() && before->second.heard == write.heard);
 }
 
-void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top, Fates& fates) {
+void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top, Fates& fates,
+                                    const std::set<std::string>& open) {
   const Fates::Deeds missed = fates.writes;
   fates.add(heard_.fates);
   std::set<std::string_view> names;
   for (const ListedFile& file : listing.files) names.insert(file.name);
   for (const auto& [path, write] : std::exchange(fates.writes, {})) {
     const std::string name = fs::path(path).lexically_relative(top);
-    if (!lies_in(path, top) || fates.has_removed(path, write)) continue;
+    if (!lies_in(path, top) || fates.removal_of(path, write)) continue;
     if (names.contains(name)) {
       fates.removals.erase(path);  // of the file before this one
       continue;
@@ -336,9 +360,9 @@ void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top,
   }
   for (auto& [name, entry] : manifest_.entries) {
     if (entry.state != State::kRemoved && !names.contains(name) && !was_unreadable(name))
-      enter_absence(entry, top / name, fates);
+      enter_absence(entry, top / name, fates, open.contains(name));
   }
-  fates.forget_old_removals(top);
+  fates.forget_old_removals(manifest_.run);
 }
 
 }  // namespace polder::results

@@ -24,8 +24,12 @@ class ManifestUpdate {
   void enter(const Listing& listing);
 
   // Then the files that are gone. `fates` has what one update passes on to the next: the recent
-  // removals, and the writes that have left no file.
-  void enter_absences(const Listing& listing, const std::filesystem::path& top, Fates& fates);
+  // removals, and the writes that have left no file. `open` is as the last update has noted.
+  void enter_absences(const Listing& listing, const std::filesystem::path& top, Fates& fates,
+                      const std::set<std::string>& open);
+
+  // A file that is open for writing has not arrived, whatever has been sent of it.
+  void note_open_files(const Listing& listing, std::set<std::string>& open) const;
 
   bool has_news() const { return manifest_.serial == serial_; }
 
@@ -33,7 +37,8 @@ class ManifestUpdate {
   void enter(const ListedFile& file);
   void place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
   void enter_stays();
-  void enter_absence(Entry& entry, const std::filesystem::path& path, const Fates& fates);
+  void enter_absence(Entry& entry, const std::filesystem::path& path, const Fates& fates,
+                     bool was_open);
   bool is_heard_out(const Deed& write, const Fates::Deeds& missed, const std::string& path) const;
   void note_unreadable(const std::string& name, const std::string& why);
   void change_state(Entry& entry, Entry::State state);

@@ -11,6 +11,8 @@ using Mode = Instructions::Mode;
 
 constexpr Duration kListenGap = 50ms;
 constexpr Duration kPostGap = 200ms;
+// A removal that dies with the agent makes its file seem lost.
+constexpr Duration kRemovalGap = 10ms;
 // Also before the first: many programs begin by emptying their folder, which a new file would foil.
 constexpr Duration kUpdateGap = 2s;
 constexpr Duration kLookGap = 2ms;
@@ -73,11 +75,15 @@ void Recorder::close(const std::optional<Ending>& ending) {
 
 void Recorder::listen() {
   Time posted = Time::clock::now() + (manifest_ ? kUpdateGap : -kPostGap);
-  for (; !is_ending_; listener_.listen(kListenGap)) {
+  const auto is_urgent = [&] { return manifest_ && listener_.has_removals(); };
+  for (; !is_ending_;
+       listener_.listen(is_urgent() || !deliveries_.empty() ? kRemovalGap : kListenGap)) {
+    answer_workers();
     // Otherwise only saves post a stay, and this mode hears of none.
     const bool is_stay_due =
         instructions_.mode == Mode::kDeferred && Time::clock::now() > posted + kUpdateGap;
-    if (Time::clock::now() < posted + kPostGap || !(listener_.has_notices() || is_stay_due))
+    if (Time::clock::now() < posted + (is_urgent() ? kRemovalGap : kPostGap) ||
+        !(listener_.has_notices() || is_stay_due))
       continue;
     post_notices();
     posted = Time::clock::now();
@@ -87,6 +93,7 @@ void Recorder::listen() {
 // Nobody may be emptying the inbox, and a program may write the same names for days.
 void Recorder::merge_own_batches(Batch& batch) {
   batch.add(read_batches(posted_));
+  batch.fates.forget_removed_writes();
   for (auto notice = batch.notices.begin(); notice != batch.notices.end();) {
     if (batch.is_last && instructions_.mode == Mode::kDeferred)
       notice->second.left = stamp_of(notice->first);
@@ -156,6 +163,7 @@ void Recorder::keep_books() {
     const bool is_asked = stirred_.wait_for(
         lock, gap, [this] { return is_ending_ || updates_asked_ > updates_made_; });
     const std::uint64_t asked = updates_asked_;
+    const bool is_for_save = update_for_save_ > updates_made_;
     lock.unlock();
     if (is_ending_) return;
 
@@ -168,7 +176,8 @@ void Recorder::keep_books() {
       last_update = manifest_->last_update();
       const std::uint64_t round = requests_.last_request() + 1;
       requests_.ask(round);
-      if (is_asked) round_for_save_ = round;
+      last_round_ = round;
+      if (is_for_save) round_for_save_ = round;
     }
     gap = std::max(kUpdateGap, 4 * (Time::clock::now() - began));
     updates_made_ = asked;
@@ -185,17 +194,41 @@ void Recorder::perform(const effect::DeliverResults& effect) {
 // Whatever is still behind from the last save is not waited for.
 void Recorder::deliver(Time asked) {
   const bool awaits_relay = manifest_ && requests_.last_answer() >= round_for_save_;
-  const std::uint64_t update = (std::scoped_lock(mutex_), ++updates_asked_);
-  stirred_.notify_one();
-  if (updates_made_ + 1 < update) return;
+  const bool is_behind = updates_made_ < update_for_save_;
+  const std::uint64_t update = ask_for_update(true);
+  if (is_behind) return;
   const auto wait_for = [&](const auto& is_done) {
     while (!is_ending_ && !is_done() && Time::clock::now() < asked + kPatience)
       std::this_thread::sleep_for(kLookGap);
   };
   wait_for([&] { return updates_made_ >= update; });
-  wait_for([&] {
-    return !awaits_relay || requests_.last_answer() >= round_for_save_ ||
-           Time::clock::now() > receipts_.read().heard + kPatience;
+  wait_for([&] { return !awaits_relay || has_relay_answered(round_for_save_); });
+}
+
+std::uint64_t Recorder::ask_for_update(bool is_for_save) {
+  const std::scoped_lock lock(mutex_);
+  ++updates_asked_;
+  if (is_for_save) update_for_save_ = updates_asked_;
+  stirred_.notify_one();
+  return updates_asked_;
+}
+
+// Or has lost its launcher.
+bool Recorder::has_relay_answered(std::uint64_t round) const {
+  return requests_.last_answer() >= round ||
+         Time::clock::now() > receipts_.read().heard + kPatience;
+}
+
+// Unlike a save, a worker that has asked waits for as long as the launcher is there.
+void Recorder::answer_workers() {
+  for (const WriteListener::Request& request : listener_.take_requests())
+    deliveries_.push_back({request, manifest_ ? ask_for_update(false) : 0});
+  std::erase_if(deliveries_, [&](Delivery& one) {
+    if (updates_made_ < one.update) return false;
+    if (one.round == 0) one.round = last_round_;
+    if (manifest_ && !has_relay_answered(one.round)) return false;
+    listener_.answer(one.request);
+    return true;
   });
 }
 

@@ -38,6 +38,9 @@ class Recorder {
   void keep_books();
   void update_manifest();
   void deliver(Time asked);
+  std::uint64_t ask_for_update(bool is_for_save);
+  bool has_relay_answered(std::uint64_t round) const;
+  void answer_workers();
 
   asio::io_context& loop_;
   const Instructions instructions_;
@@ -60,16 +63,26 @@ class Recorder {
   Batch unentered_;
   std::vector<std::filesystem::path> posted_;
 
+  // For answer_workers alone.
+  struct Delivery {
+    WriteListener::Request request;
+    std::uint64_t update = 0;
+    std::uint64_t round = 0;  // once that update is made
+  };
+  std::vector<Delivery> deliveries_;
+
   // For update_manifest alone.
   Batch awaited_;
   std::uint64_t restorations_ = 0;
 
-  // Saves ask for updates by number. After each, the relay is asked for a round.
+  // Saves and workers ask for updates by number. After each, the relay is asked for a round.
   std::mutex mutex_;
   std::condition_variable stirred_;
   std::uint64_t updates_asked_ = 0;
   std::atomic<std::uint64_t> updates_made_ = 0;
+  std::atomic<std::uint64_t> update_for_save_ = 0;
   std::atomic<std::uint64_t> round_for_save_ = 0;
+  std::atomic<std::uint64_t> last_round_ = 0;
   std::atomic<bool> is_ending_ = false;
 
   std::jthread listening_;

@@ -134,7 +134,9 @@ WriteListener::Worker* WriteListener::worker_of(std::size_t start) {
 }
 
 void WriteListener::note_deed(Fates::Deeds& deeds, const std::string& path, const Page& page) {
-  if (collected_.empty() || !(lies_in(path, collected_) || lies_in(collected_, path))) return;
+  const bool is_collected =
+      !collected_.empty() && (lies_in(path, collected_) || lies_in(collected_, path));
+  if (!is_collected && instructions_.mode != Mode::kDeferred) return;
   last_deed_ = std::max<FileTime>(FileTime::clock::now(), last_deed_ + std::chrono::nanoseconds(1));
   Fates::add(deeds, path, {place_of(page), stay_.machine, page.start, last_deed_});
 }
@@ -143,7 +145,13 @@ void WriteListener::hear(const Header& header, const std::string& path) {
   const Page& page = header.page;
   Worker* const worker = worker_of(page.start);
   if (path.empty()) {
-    if (worker) worker->awaited_seal = page.seals_asked;
+    if (!worker) return;
+    worker->last_request = page.seals_asked;
+    if (header.kind == Header::Kind::kDelivery) {
+      requests_.push_back({page.start, page.seals_asked});
+    } else {
+      worker->awaited_seal = page.seals_asked;
+    }
   } else if (header.kind == Header::Kind::kRemoval) {
     note_deed(heard_.fates.removals, path, page);
   } else if (path == books_in(folder_)) {
@@ -209,9 +217,22 @@ bool WriteListener::seal_for_a_worker() {
   lock.lock();
   heard_.add(batch);
   stay_.has_removed_books |= has_moved_folder;
-  if (const Worker* const worker = worker_of(start))
-    std::ignore = ::pwrite(worker->page.get(), &number, sizeof number, offsetof(Page, seals_made));
+  lock.unlock();
+  answer({start, number});
   return true;
+}
+
+std::vector<WriteListener::Request> WriteListener::take_requests() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(requests_, {});
+}
+
+void WriteListener::answer(const Request& request) {
+  const std::scoped_lock lock(mutex_);
+  const Worker* const worker = worker_of(request.start);
+  if (!worker || worker->last_request != request.number) return;
+  std::ignore = ::pwrite(worker->page.get(), &request.number, sizeof request.number,
+                         offsetof(Page, seals_made));
 }
 
 void WriteListener::listen(Duration patience) {
@@ -239,6 +260,11 @@ Batch WriteListener::take() {
 bool WriteListener::has_notices() const {
   const std::scoped_lock lock(mutex_);
   return !heard_.notices.empty() || !heard_.fates.empty();
+}
+
+bool WriteListener::has_removals() const {
+  const std::scoped_lock lock(mutex_);
+  return !heard_.fates.removals.empty();
 }
 
 }  // namespace polder::results

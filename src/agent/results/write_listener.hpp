@@ -30,6 +30,15 @@ class WriteListener {
   // What has been heard since the last call, and the stay up to that moment.
   Batch take();
   bool has_notices() const;
+  bool has_removals() const;
+
+  // Of a worker that waits until the launcher has its files.
+  struct Request {
+    std::size_t start = 0;
+    std::uint32_t number = 0;
+  };
+  std::vector<Request> take_requests();
+  void answer(const Request& request);
 
  private:
   struct Start {
@@ -44,6 +53,7 @@ class WriteListener {
     std::size_t start = 0;
     Batch unsealed;
     std::optional<std::uint32_t> awaited_seal;
+    std::uint32_t last_request = 0;  // for a seal or a delivery
   };
 
   void follow_workers();
@@ -71,6 +81,7 @@ class WriteListener {
   std::map<Rank, Worker> workers_;  // of the machine's present seats
   std::string unread_;
   Batch heard_;
+  std::vector<Request> requests_;
   FileTime last_deed_;
 };
 

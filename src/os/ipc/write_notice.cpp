@@ -11,12 +11,15 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 namespace polder::write_notice {
 namespace {
 
 constexpr useconds_t kFirstLookGap = 20;
 constexpr useconds_t kLongestLookGap = 10'000;
+
+bool awaits_delivery = false;  // by the latest request
 
 struct Message {
   Header header;
@@ -97,11 +100,6 @@ void tell_by_name(int folder, const char* path, void (*tell)(int file)) {
   errno = error;
 }
 
-const char* collected_folder() {
-  const char* const folder = std::getenv(kCollectsVariable);
-  return folder != nullptr && folder[0] != '\0' ? folder : nullptr;
-}
-
 bool has_listener() {
   return ::syscall(SYS_faccessat, AT_FDCWD, std::getenv(kPipeVariable), F_OK) == 0;
 }
@@ -136,16 +134,8 @@ void tell_of_copy(int file) { tell_agent(Header::Kind::kCopy, file); }
 
 void tell_of_removal(int folder, const char* path) {
   if (std::getenv(kListVariable) != nullptr) tell_by_name(folder, path, add_removal_to_list);
-  if (collected_folder() == nullptr) return;
+  if (std::getenv(kPipeVariable) == nullptr) return;
   tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
-}
-
-void tell_of_unheard_program() {
-  if (collected_folder() == nullptr) return;
-  if (const int folder = open_unheard(AT_FDCWD, collected_folder(), O_PATH); folder >= 0) {
-    tell_agent(Header::Kind::kRemoval, folder);
-    ::close(folder);
-  }
 }
 
 void tell_for_worker(const char* pipe, int page, const char* path) {
@@ -169,12 +159,33 @@ void await_seal() {
   if (own_page == nullptr || std::atomic_ref(own_page->has_written).load() == 0) return;
   std::atomic_ref(own_page->has_written).store(0);
   const std::uint32_t asked = ++own_page->seals_asked;
+  awaits_delivery = false;
   if (!send({.header = {*own_page}})) return;
   for (useconds_t gap = kFirstLookGap;
        std::atomic_ref(own_page->seals_made).load() != asked && has_listener();
        gap = std::min(gap * 5 / 4, kLongestLookGap)) {
     ::usleep(gap);
   }
+}
+
+// A request that is still open stands, since a new one would have to wait for one more round.
+bool await_delivery() {
+  constexpr int kMostLooks = 6000;  // a minute, which is half of the usual --hung-after
+  if (own_page == nullptr) return true;
+  await_seal();
+  const auto is_answered = [] {
+    return std::atomic_ref(own_page->seals_made).load() == own_page->seals_asked;
+  };
+  if (!std::exchange(awaits_delivery, true)) {
+    ++own_page->seals_asked;
+    send({.header = {.page = *own_page, .kind = Header::Kind::kDelivery}});
+  }
+  for (int look = 0; !is_answered() && has_listener(); ++look) {
+    if (look == kMostLooks) return false;
+    ::usleep(kLongestLookGap);
+  }
+  awaits_delivery = false;
+  return true;
 }
 
 }  // namespace polder::write_notice

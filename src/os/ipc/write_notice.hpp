@@ -53,9 +53,10 @@ struct Page {
   }
 };
 
-// The path follows it, with no link in its folders. With no path, it asks for a seal.
+// The path follows it, with no link in its folders. With no path, it asks for a seal. That of a
+// delivery is answered only once the launcher has the files.
 struct Header {
-  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval };
+  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval, kDelivery };
 
   Page page;
   std::uint64_t path_bytes = 0;
@@ -73,9 +74,6 @@ void tell_of_folder(int folder, const char* path);  // that was made, or found t
 void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing
 void tell_of_removal(int folder, const char* path);  // beforehand, so that no crash hides it
 
-// Before such a one is started, since it may remove any result.
-void tell_of_unheard_program();
-
 // For an agent that has written or removed a file in a worker's stead.
 void tell_for_worker(const char* pipe, int page, const char* path);
 
@@ -87,5 +85,8 @@ inline Page* own_page = nullptr;
 // Before a worker leaves its position: if it or a child has written there, waits until the agent
 // has noted what those files hold. See agent/results/seal.hpp.
 void await_seal();
+
+// As polder::await_collection.
+bool await_delivery();
 
 }  // namespace polder::write_notice

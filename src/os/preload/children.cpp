@@ -13,7 +13,6 @@
 #include <cstring>
 #include <string_view>
 
-#include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 
@@ -66,7 +65,6 @@ void tell_of_program(const char* path, char* const* environment) {
        is_static(path))) {
     Path unused;
     ask(Act::kRunUnheard, AT_FDCWD, "/", unused);
-    polder::write_notice::tell_of_unheard_program();
   }
   errno = error;
 }

@@ -2,15 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 
-#include <csignal>
 #include <random>
 
 #include "agent/results/block_reader.hpp"
 #include "agent/results/books.hpp"
 #include "cli/terminal.hpp"
+#include "os/files/writers.hpp"
 
 namespace polder::remote {
 namespace {
@@ -29,19 +27,6 @@ fs::path name_beside(const fs::path& result, std::string_view why, std::uint64_t
 
 fs::path held_in(const fs::path& folder, std::uint64_t number) {
   return folder / fmt::format(".polder-displaced-{}", number);
-}
-
-// A lease is refused while there is a writer. Network file systems also refuse it otherwise, but
-// there a writer on another host gets an error once its file is gone.
-bool is_open_for_writing(const fs::path& path) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct statfs system {};
-  if (::fstatfs(file.get(), &system) < 0 || system.f_type == NFS_SUPER_MAGIC ||
-      system.f_type == CIFS_SUPER_MAGIC || system.f_type == SMB2_SUPER_MAGIC) {
-    return false;
-  }
-  ::fcntl(file.get(), F_SETSIG, SIGURG);  // which is ignored, should a writer come meanwhile
-  return ::fcntl(file.get(), F_SETLEASE, F_RDLCK) < 0 && errno == EAGAIN;
 }
 
 bool try_rename(const fs::path& from, const fs::path& to, unsigned flags) {

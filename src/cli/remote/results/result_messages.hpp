@@ -39,7 +39,8 @@ struct FilePart {
   FileTime modified;                         // for the copy to show. It decides nothing
   std::vector<std::uint32_t> modes;          // of the collected folder, and for each part of `name`
   std::map<std::string, std::string> links;  // among the folders in `name`: where each leads
-  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links)
+  bool is_open = false;                      // for writing, on its host
+  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links, is_open)
 };
 
 // From the relay, once all the files before them have a receipt.

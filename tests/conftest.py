@@ -25,6 +25,7 @@ def pytest_addoption(parser):
     add = parser.getgroup("fault campaigns").addoption
     add("--random-runs", type=int, default=10, help="forecasts with a fault at a random moment")
     add("--delivery-runs", type=int, default=2, help="jobs over ssh with faults at random")
+    add("--root-crashes", type=int, default=7, help="forecasts that lose rank 0 as it writes")
     add("--file-drills", type=int, default=8, help="jobs that write files in drawn ways")
     add("--first-file-drill", type=int, default=0, help="the seed of the first")
     add("--file-habits", type=lambda text: text.split(","), help="the only ways to draw from")

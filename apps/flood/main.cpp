@@ -48,12 +48,15 @@ void run(polder::Job& job, Options options) {
     if (!is_inherited && !options.out.empty())
       gis().refuse_to_replace_inputs(scenario(), options.out);
   };
-  Commission commission{.problem = [&]() -> const Problem& { return scenario().problem; },
-                        .is_read_from_files = !options.scenario.empty(),
-                        .may_be_hot_start = [&] { return mentions_initial_state(options); },
-                        .exchange_every = options.exchange_every,
-                        .frame_store = {options.out / "frames.zarr", describe},
-                        .approve = approve};
+  Commission commission{
+      .problem = [&]() -> const Problem& { return scenario().problem; },
+      .is_read_from_files = !options.scenario.empty(),
+      .may_be_hot_start = [&] { return mentions_initial_state(options); },
+      .exchange_every = options.exchange_every,
+      .frame_store = {options.out / "frames.zarr", describe,
+                      [](auto values) { return gis().pack_chunk(values); },
+                      [](auto bytes, auto values) { gis().unpack_chunk(bytes, values); }},
+      .approve = approve};
   commission.read_as_0_4 = [&] {
     options.is_of_0_4 = true;
     read.reset();

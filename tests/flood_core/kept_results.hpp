@@ -71,6 +71,7 @@ class KeptResults final : public Results {
         std::memcpy(cells.at(window.top + row, window.left), &body[row * row_bytes], row_bytes);
       }
     }
+    void write_in_frames(const std::string&, std::string_view) const override {}
     void write_rest(const Tables& tables, std::span<const BlockPlace>,
                     std::span<const std::string>) const override {
       results.kept_.reports = tables.reports;

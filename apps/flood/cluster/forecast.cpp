@@ -20,7 +20,7 @@ class Forecast {
  public:
   // If `given` is hollow, `whole_problem` is set.
   Forecast(polder::Job& job, const Commission& commission, const Problem& given,
-           std::function<Problem()> whole_problem, std::optional<polder::Point<2>> frame_chunk)
+           std::function<Problem()> whole_problem, const migration::Predecessor* old)
       : job_(job),
         whole_problem_(std::move(whole_problem)),
         asked_duration_(given.duration),
@@ -40,7 +40,8 @@ class Forecast {
         soundings_(job.list<Index>("soundings")),
         from_{given.start_time} {
     if (problem_.frame_every > 0)
-      frames_.emplace(job, problem_, fields_, commission.frame_store, frame_chunk);
+      frames_.emplace(job, problem_, fields_, commission.frame_store,
+                      old ? old->frame_chunk() : std::nullopt, old != nullptr);
     if (problem_.feeds.empty()) return;
     meetings_.emplace(job, updates_, recorder_.get(), commission.bulletins);
     deadline_.emplace(job, problem_, fields_).show(from_.time);
@@ -59,11 +60,12 @@ class Forecast {
       if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes());
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);
+      if (frames_) frames_->offer_folder(step);
     }
     fields_.check_requirements(job_, problem_);
     if (meetings_) meetings_->begin();
     if (deadline_) deadline_->begin();
-    if (frames_) frames_->write(from_.time, true);
+    if (frames_) frames_->begin(problem_);
   }
 
   void start_from(migration::Predecessor& old) {
@@ -111,7 +113,8 @@ class Forecast {
       const auto results = [&]() -> const Results& {
         return opened ? *opened : *(opened = open_results());
       };
-      recorder_->write(results, clock, updates_.taken());
+      recorder_->write(results, clock, updates_.taken(),
+                       {Stage::kFinal, frames_ ? frames_->held() : nullptr});
     }
     for (const polder::Step& step : job_.once()) {
       if (step.rank() != kEditor) continue;
@@ -279,8 +282,7 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   };
   const bool is_hollow = is_shared && !leads_seat && !outline.needs_all;
   Forecast forecast(job, commission, is_hollow ? outline.hollow_problem() : whole_problem(),
-                    is_hollow ? whole_problem : std::function<Problem()>(),
-                    old ? old->frame_chunk() : std::nullopt);
+                    is_hollow ? whole_problem : std::function<Problem()>(), old.get());
   old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), commission.open_results);
 }

@@ -1,29 +1,29 @@
 #pragma once
 
-#include <filesystem>
 #include <polder/zarr.hpp>
 
 #include "cluster/fields.hpp"
-#include "core/results.hpp"
+#include "cluster/held_frames.hpp"
 
 namespace flood {
 
-struct FrameStore {
-  std::filesystem::path folder;
-  // The files that show a frame to readers, given the .zarray of the depths so far.
-  std::function<StoreFiles(Index frame, double time, const std::string& zarray)> describe;
-};
-
 // Writes the depth as the forecast runs. Each worker writes the cells that it owns from where they
-// lie, so frames add nothing to saves or logs.
+// lie, so frames add nothing to saves or logs. That takes a shared folder, or else they are held.
 class Frames {
  public:
   Frames(polder::Job& job, const Problem& problem, const Fields& fields, const FrameStore& store,
-         std::optional<polder::Point<2>> chunk);
+         std::optional<polder::Point<2>> chunk, bool is_inherited);
 
   // Goes on after the frames of the program whose save was taken over. Returns how many they are.
   Index inherit() const { return mosaic_.inherit(job_); }
   void inherit_drafts() const { drafts_->inherit(job_); }
+
+  // All workers of a new forecast call the first in a superstep of the job, and then the second,
+  // which writes the first frame.
+  void offer_folder(const polder::Step& step) const;
+  void begin(const Problem& problem);
+
+  const HeldFrames* held() const { return held_ ? &*held_ : nullptr; }
 
   // All workers call this, between two stretches. A frame that `stands` cannot be taken back.
   void write(double time, bool stands);
@@ -32,11 +32,16 @@ class Frames {
   void settle(const polder::Step& outer, bool stands) const;
 
  private:
+  HeldFrames::Fill cells_in(const polder::Step& step) const;
+  void hold(double time, bool stands) const;
+
   polder::Job& job_;
   const Fields& fields_;
   FrameStore store_;
+  polder::Point<2> chunk_;
   polder::zarr::Mosaic mosaic_;
   std::optional<polder::zarr::Drafts> drafts_;
+  std::optional<HeldFrames> held_;  // until the folder is found to be shared
 };
 
 }  // namespace flood

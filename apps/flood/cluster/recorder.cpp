@@ -104,7 +104,7 @@ Tables Recorder::tables(const polder::Step& step, const Clock& clock,
 }
 
 void Recorder::write(const GetResults& results, const Clock& clock,
-                     const std::vector<FeedRow>& forcing) const {
+                     const std::vector<FeedRow>& forcing, const Occasion& occasion) const {
   const auto cells = [&](const polder::Step& step) {
     const Slice own = fields_.stencil().own(step);
     return final_cells(fields_.ground(own), fields_.water(own), fields_.peaks(own),
@@ -114,12 +114,14 @@ void Recorder::write(const GetResults& results, const Clock& clock,
   };
   const auto& network = fields_.network();
   if (network) network->collect();
-  writer_.write(results, problem_.grid(), fields_.gather_boxes(job_), cells,
-                [&](const polder::Step& step) {
-                  Tables all = tables(step, clock, forcing);
-                  if (network) all.nodes = network->collected(step);
-                  return all;
-                });
+  writer_.write(
+      results, problem_.grid(), fields_.gather_boxes(job_), cells,
+      [&](const polder::Step& step) {
+        Tables all = tables(step, clock, forcing);
+        if (network) all.nodes = network->collected(step);
+        return all;
+      },
+      occasion);
 }
 
 }  // namespace flood

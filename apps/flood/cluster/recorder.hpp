@@ -56,8 +56,8 @@ class Recorder {
   // These go by what it has collected. The first is for the editor alone.
   Tables tables(const polder::Step& step, const Clock& clock,
                 const std::vector<FeedRow>& forcing) const;
-  void write(const GetResults& results, const Clock& clock,
-             const std::vector<FeedRow>& forcing) const;
+  void write(const GetResults& results, const Clock& clock, const std::vector<FeedRow>& forcing,
+             const Occasion& occasion = {}) const;
 
  private:
   polder::Job& job_;

@@ -1,6 +1,7 @@
 #include "cluster/result_writer.hpp"
 
 #include <cstring>
+#include <polder/collection.hpp>
 #include <set>
 
 #include "cluster/block_owners.hpp"
@@ -16,6 +17,9 @@ using polder::Step;
 // A draft is lost only with a machine, or to somebody who clears the folder.
 constexpr int kMostSharedDrafts = 3;
 constexpr int kMostDrafts = 10;
+
+// The least of all workers' counts. Saves hold these numbers.
+enum class Vote : std::int8_t { kNotYet = -1, kNo, kYes };
 
 // Of one turn, which bounds the editor's memory and the logs. Each turn has three boundaries of the
 // whole job, which take longer the more pods there are.
@@ -81,24 +85,20 @@ Plane<T> plane_in(T* planes, const Window& window, std::size_t number) {
   return {planes + number * window.size(), window};
 }
 
-void copy_overlap(const Plane<const float>& from, const Plane<float>& to) {
-  const Window cells = from.window & to.window;
-  for (Index row = cells.top; row < cells.bottom; ++row)
-    std::copy_n(from.at(row, cells.left), cells.columns(), to.at(row, cells.left));
-}
-
 }  // namespace
 
 class ResultWriter::Writing {
  public:
   Writing(const ResultWriter& kept, const GetResults& results, const Window& grid,
-          std::span<const Window> boxes, const GetCells& cells, const GetTables& tables)
+          std::span<const Window> boxes, const GetCells& cells, const GetTables& tables,
+          const Occasion& occasion)
       : kept_(kept),
         job_(kept.job_),
         results_(results),
         blocks_(grid),
         cells_(cells),
         tables_(tables),
+        occasion_(occasion),
         edits_(job_.rank() == kEditor),
         box_(boxes[job_.rank()]),
         owners_(blocks_, boxes),
@@ -252,16 +252,35 @@ class ResultWriter::Writing {
       write_through_editor(draft.get(), static_cast<int>(turn.number()));
       turn.min(kept_.all_agree_, 1);  // or the next turns would not wait for the editor
     }
-    int writers = 0;
+    int writers = turns + (occasion_.frames ? write_frames(draft.get(), turns) : 0);
     for (int rank = 0; rank < job_.ranks(); ++rank) writers += writes(rank, shares) ? 1 : 0;
     for (const Step& step : job_.once()) {
       vote(step, !writes(step.rank(), shares) || contribute(step, *draft));
     }
     if (job_.get(kept_.all_agree_) == 0) return false;
-    for (const Step& step : job_.once()) {
-      vote(step, !edits_ || draft->publish(writers + turns));
+    return publish(draft.get(), writers);
+  }
+
+  // A replay gets the old votes back, even on a machine that has none of the files. So the editor
+  // says yes to final results only once they no longer depend on its disk. If it is lost before,
+  // its successor votes afresh, knows that it has not published them, and says no.
+  bool publish(const Draft* draft, int writers) const {
+    bool has_published = false;
+    const auto judge = [&] {
+      if (!edits_) return Vote::kYes;
+      if (!has_published) return Vote::kNo;
+      return occasion_.stage == Stage::kSoFar || polder::await_collection() ? Vote::kYes
+                                                                            : Vote::kNotYet;
+    };
+    Vote outcome = Vote::kNotYet;
+    for (bool is_first = true; outcome == Vote::kNotYet; is_first = false) {
+      for (const Step& step : job_.once()) {
+        if (is_first && edits_) has_published = draft->publish(writers);
+        vote_by(step, judge);
+      }
+      outcome = static_cast<Vote>(job_.get(kept_.all_agree_));
     }
-    return job_.get(kept_.all_agree_) != 0;
+    return outcome == Vote::kYes;
   }
 
   bool writes(int rank, bool shares) const {
@@ -269,8 +288,12 @@ class ResultWriter::Writing {
   }
 
   void vote(const Step& step, bool agrees) const {
-    const bool observed = writes(step.rank(), true) ? step.observe([&] { return agrees; }) : true;
-    step.min(kept_.all_agree_, observed ? 1 : 0);
+    vote_by(step, [&] { return agrees ? Vote::kYes : Vote::kNo; });
+  }
+
+  void vote_by(const Step& step, const std::function<Vote()>& judge) const {
+    const Vote observed = writes(step.rank(), true) ? step.observe(judge) : Vote::kYes;
+    step.min(kept_.all_agree_, static_cast<std::int32_t>(observed));
   }
 
   // Its reads come first, so that they do not depend on the folder.
@@ -278,7 +301,10 @@ class ResultWriter::Writing {
     const std::vector<Order> own = orders(step);
     const Tables tables = edits_ ? tables_(step) : Tables();
     const Plan* const all = edits_ ? &plan(step) : nullptr;
+    const HeldFrames* const frames = edits_ ? occasion_.frames : nullptr;
+    const std::vector<double> times = frames ? frames->times(step) : std::vector<double>();
     return draft.contribute(step.rank(), [&] {
+      if (frames) frames->describe(draft, times);
       // The map takes longest, so it begins first.
       in_parallel(1 + own.size(), [&](std::size_t task) {
         if (task > 0) {
@@ -313,12 +339,32 @@ class ResultWriter::Writing {
     });
   }
 
+  // In turns that follow those of the blocks. Returns how many.
+  int write_frames(const Draft* draft, int earlier_turns) const {
+    const HeldFrames& frames = *occasion_.frames;
+    const Index in_a_turn = turn_bytes(job_) / frames.chunk_bytes();
+    const Index turns = (frames.chunk_count(job_) + in_a_turn - 1) / in_a_turn;
+    for (const Step& turn : job_.supersteps(turns)) {
+      const Index first = turn.number() * in_a_turn;
+      const auto give = [&](const Step& step) {
+        return frames.pieces(step, first, first + in_a_turn);
+      };
+      kept_.bytes_mail_.gather(give, [&](const Step& step, const std::vector<char>& pieces) {
+        draft->contribute(step.ranks() + earlier_turns + static_cast<int>(turn.number()),
+                          [&] { frames.write_chunks(*draft, pieces); });
+      });
+      turn.min(kept_.all_agree_, 1);
+    }
+    return static_cast<int>(turns);
+  }
+
   const ResultWriter& kept_;
   polder::Job& job_;
   const GetResults& results_;
   Blocks blocks_;
   const GetCells& cells_;
   const GetTables& tables_;
+  Occasion occasion_;
   bool edits_;
   Window box_;
   BlockOwners owners_;
@@ -340,8 +386,8 @@ ResultWriter::ResultWriter(polder::Job& job)
 
 void ResultWriter::write(const GetResults& results, const Window& grid,
                          std::span<const Window> boxes, const GetCells& cells,
-                         const GetTables& tables) const {
-  Writing(*this, results, grid, boxes, cells, tables).run();
+                         const GetTables& tables, const Occasion& occasion) const {
+  Writing(*this, results, grid, boxes, cells, tables, occasion).run();
 }
 
 }  // namespace flood

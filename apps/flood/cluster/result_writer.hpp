@@ -4,6 +4,7 @@
 #include <polder/polder.hpp>
 
 #include "cluster/editor_mail.hpp"
+#include "cluster/held_frames.hpp"
 #include "core/results.hpp"
 
 namespace flood {
@@ -17,6 +18,11 @@ using GetResults = std::function<const Results&()>;
 // Called on the editor alone.
 using GetTables = std::function<Tables(const polder::Step& step)>;
 
+struct Occasion {
+  Stage stage = Stage::kSoFar;
+  const HeldFrames* frames = nullptr;  // that are to be written too
+};
+
 // The workers that hold the cells compress them, and write them too if they all see one folder.
 // Otherwise the editor writes what they have compressed.
 class ResultWriter {
@@ -25,7 +31,7 @@ class ResultWriter {
 
   // `boxes` are by rank, tile the grid, and may be empty. It stands where a loop of the job may.
   void write(const GetResults& results, const Window& grid, std::span<const Window> boxes,
-             const GetCells& cells, const GetTables& tables) const;
+             const GetCells& cells, const GetTables& tables, const Occasion& occasion) const;
 
  private:
   class Writing;

@@ -117,6 +117,8 @@ FinalCells final_cells(const GroundView& ground, const WaterView& water, const P
 // Marks walls, and in the arrival time also cells that it never reached.
 inline constexpr float kNoData = -9999;
 
+void copy_overlap(const Plane<const float>& from, const Plane<float>& to);
+
 // Names within a Zarr store, and contents, in the order in which to write them.
 using StoreFiles = std::vector<std::pair<std::string, std::string>>;
 
@@ -161,10 +163,12 @@ class Draft {
   virtual void begin() const = 0;       // by one writer, before the others
   virtual bool is_visible() const = 0;  // on this machine
 
-  // Runs `write`, which makes the two calls below. True if all that it wrote is on disk in the
+  // Runs `write`, which makes the three calls below. True if all that it wrote is on disk in the
   // draft.
   virtual bool contribute(int writer, const std::function<void()>& write) const = 0;
   virtual void write_block(Index block, const BlockPlace& place, std::string_view body) const = 0;
+  // A file of the store of frames, if that was not written in place. It comes before the rest.
+  virtual void write_in_frames(const std::string& name, std::string_view bytes) const = 0;
   virtual void write_rest(const Tables& tables, std::span<const BlockPlace> places,
                           std::span<const std::string> summaries) const = 0;
 

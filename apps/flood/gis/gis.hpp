@@ -30,6 +30,8 @@ struct Gis {
 
   StoreFiles (*describe_frames)(const Scenario& scenario, Index frame, double time,
                                 const std::string& zarray, bool is_described);
+  std::string (*pack_chunk)(std::span<const float> values);
+  void (*unpack_chunk)(std::string_view bytes, std::span<float> values);
 };
 
 // Loads the module at the first call. Throws InputError if it or GDAL is not installed.

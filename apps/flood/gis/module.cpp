@@ -8,4 +8,5 @@
 extern "C" const flood::Gis flood_gis{flood::read_scenario,     flood::check_scenario,
                                       flood::prepare_folder,    flood::refuse_to_replace_inputs,
                                       flood::open_result_files, flood::open_bulletins,
-                                      flood::describe_frames};
+                                      flood::describe_frames,   flood::pack_chunk,
+                                      flood::unpack_chunk};

@@ -32,6 +32,7 @@ namespace fs = std::filesystem;
 constexpr const char* kNetcdfResults = "results.nc";
 constexpr const char* kNetcdfFrames = "frames.nc";
 constexpr const char* kStore = "results.zarr";
+constexpr const char* kFrameStore = "frames.zarr";
 constexpr const char* kAsideFolder = "previous_forecast";
 constexpr const char* kAsideMark = ".polder-skip-previous_forecast";  // for `polder run --collect`
 
@@ -117,7 +118,7 @@ class DraftFiles final : public Draft, Contents {
   DraftFiles(const Contents& contents, Staging staging)
       : Contents(contents), staging_(std::move(staging)) {}
 
-  // Writers make no folders, so none can bring back a draft that has been published.
+  // Writers never make the draft's folder, so none can bring back one that has been published.
   void begin() const override {
     staging_.create([&](const fs::path& folder) {
       for (const auto& [store, layers] : stores()) {
@@ -159,6 +160,16 @@ class DraftFiles final : public Draft, Contents {
       unsynced_.write(shared_path(file), parts[packed_layers_.size() + file], place[file]);
   }
 
+  void write_in_frames(const std::string& name, std::string_view bytes) const override {
+    fs::path path = staging_.path();
+    for (const fs::path& part : kFrameStore / fs::path(name)) {
+      std::error_code the_write_will_say;
+      if (path != staging_.path()) fs::create_directory(path, the_write_will_say);
+      path /= part;
+    }
+    unsynced_.write(path, bytes);
+  }
+
   void write_rest(const Tables& tables, std::span<const BlockPlace> places,
                   std::span<const std::string> summaries) const override {
     const fs::path& folder = staging_.path();
@@ -183,8 +194,10 @@ class DraftFiles final : public Draft, Contents {
       netcdf_->write_header(shared_path(file),
                             take_tile_places(file, layers_.size(), places, unread), tables.time);
     }
-    if (has_netcdf_frames())
-      write_netcdf_frames(scenario_, folder.parent_path() / "frames.zarr", folder / kNetcdfFrames);
+    if (has_netcdf_frames()) {
+      const fs::path home = fs::exists(folder / kFrameStore) ? folder : folder.parent_path();
+      write_netcdf_frames(scenario_, home / kFrameStore, folder / kNetcdfFrames);
+    }
     Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
     for (Index block = 0; block < blocks_.count(); ++block) {
       overview.add(blocks_.window(block), unread[block]);
@@ -193,7 +206,7 @@ class DraftFiles final : public Draft, Contents {
   }
 
   bool publish(int writers) const override {
-    clear_old_frames(staging_.path().parent_path() / "frames.zarr");
+    clear_old_frames(staging_.path().parent_path() / kFrameStore);
     clear_unasked(staging_.path().parent_path());
     return staging_.publish(writers);
   }
@@ -338,7 +351,7 @@ std::vector<std::string> result_names(const Scenario& scenario, const fs::path& 
                                  "structures.csv", "warnings.csv", kStore,        kStateStore};
   std::ranges::copy(raster_names(folder), std::back_inserter(names));
   if (scenario.wants_netcdf) names.insert(names.end(), {kNetcdfResults, kNetcdfFrames});
-  if (scenario.problem.frame_every <= 0) names.emplace_back("frames.zarr");
+  if (scenario.problem.frame_every <= 0) names.emplace_back(kFrameStore);
   names.emplace_back("map.png");
   return names;
 }

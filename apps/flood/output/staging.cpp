@@ -27,7 +27,9 @@ void sync(const fs::path& path) {
   if (error != 0) cannot_write(path, std::strerror(error));
 }
 
+// A replay may come to any step on a machine whose disk has nothing yet.
 std::vector<fs::path> entries(const fs::path& folder) {
+  if (!fs::exists(folder)) return {};
   return {fs::directory_iterator(folder), fs::directory_iterator()};
 }
 

@@ -9,6 +9,7 @@
 
 #include <bit>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "output/tiles.hpp"
 
@@ -212,5 +213,10 @@ std::string chunk_name(const Layer& layer, const Window& block, Index side) {
 }
 
 std::string pack_chunk(std::span<const float> values) { return compress(values); }
+
+void unpack_chunk(std::string_view bytes, std::span<float> values) {
+  const int size = blosc_decompress_ctx(bytes.data(), values.data(), values.size_bytes(), 1);
+  if (std::cmp_not_equal(size, values.size_bytes())) throw std::logic_error("a chunk is damaged");
+}
 
 }  // namespace flood

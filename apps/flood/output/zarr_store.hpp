@@ -21,6 +21,7 @@ std::string chunk_name(const Layer& layer, const Window& block, Index side);
 
 // `values` has all of a block's square, also beyond the grid.
 std::string pack_chunk(std::span<const float> values);
+void unpack_chunk(std::string_view bytes, std::span<float> values);
 
 // The files that add a frame of depths to a store, once its chunks are there. `zarray` describes
 // those chunks. `is_described`: this process has already described a frame.

@@ -20,6 +20,9 @@ A yes is then true on any machine, at any later time. Without one, the successor
 The job waited for the same files at its end anyway, so a calm run has no more supersteps. The worker's wait is `await_collection`. After a minute the vote is "not yet", and another superstep follows, so that the worker does not count as hung.
 Early results do not wait, as the next ones replace them.
 
+A replay in a shared folder makes a part of the draft again, and removes that when it cannot publish it. One was restarted in the middle of that removal, and the rest stayed beside the results.
+So an editor that gets a yes which is not its own now discards the draft under every name that it has had.
+
 Two windows stay, as for any program under `--collect`, and both end with status 1 and the host's name. The host may be lost while its launcher is away, or after a save that did not wait for its files.
 
 ## Frames

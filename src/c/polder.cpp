@@ -8,6 +8,7 @@
 
 #include "c/binding.hpp"
 #include "polder/binding.hpp"
+#include "polder/error.hpp"
 
 namespace {
 

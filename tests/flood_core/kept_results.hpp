@@ -77,6 +77,7 @@ class KeptResults final : public Results {
       results.kept_.reports = tables.reports;
     }
     bool publish(int) const override { return true; }
+    void discard() const override {}
 
     const KeptResults& results;
   };

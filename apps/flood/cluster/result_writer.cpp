@@ -280,6 +280,8 @@ class ResultWriter::Writing {
       }
       outcome = static_cast<Vote>(job_.get(kept_.all_agree_));
     }
+    // No later draft will sweep away what a replay has made again.
+    if (outcome == Vote::kYes && edits_ && !has_published) draft->discard();
     return outcome == Vote::kYes;
   }
 

@@ -174,6 +174,7 @@ class Draft {
 
   // Ends the draft. False, and nothing is shown, unless so many writers have contributed to it.
   virtual bool publish(int writers) const = 0;
+  virtual void discard() const = 0;  // whatever is left of it, also by a call that was cut short
 };
 
 std::uint64_t new_draft_number();  // at random

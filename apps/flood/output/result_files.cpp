@@ -211,6 +211,8 @@ class DraftFiles final : public Draft, Contents {
     return staging_.publish(writers);
   }
 
+  void discard() const override { staging_.discard(); }
+
  private:
   std::array<std::pair<const char*, const std::vector<Layer>*>, 2> stores() const {
     return {{{kStore, &layers_}, {kStateStore, &state_layers_}}};

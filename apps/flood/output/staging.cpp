@@ -124,6 +124,12 @@ bool Staging::publish(int writers) const {
   return true;
 }
 
+void Staging::discard() const {
+  std::error_code ignored;
+  for (const fs::path& entry : entries_that_start(folder_, path_.filename().string()))
+    fs::remove_all(entry, ignored);
+}
+
 void sync_folder(const fs::path& folder) { sync(folder); }
 
 void remove_side_files(const fs::path& file) {

@@ -40,6 +40,8 @@ class Staging {
   // It is gone either way.
   bool publish(int writers) const;
 
+  void discard() const;  // under every name that it has had
+
  private:
   std::filesystem::path folder_;
   std::filesystem::path path_;

@@ -103,7 +103,7 @@ def test_a_removal_by_a_tool_that_is_not_heard_can_be_waived(lab, launch):
 def test_a_copy_outlives_an_unheard_change_on_its_host(lab, launch):
     job = start_writing(lab, launch)
     signal_relay(lab, "a", "CONT")
-    job.wait_for_superstep(3)
+    job.wait_for_superstep(2)
     wait_until((lab.work / "results/table").exists, "the copy")
     (lab.disk("a") / "results/table").write_text("")
     go_on(lab)

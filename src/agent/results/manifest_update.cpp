@@ -14,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 using State = Entry::State;
 
+constexpr Digest kUnknownBytes{0, 1};  // which no copy has. An empty file's digest is all zeros
+
 bool holds(const std::map<std::string, FileStamp>& files, const std::string& name,
            const FileStamp& stamp) {
   const auto known = files.find(name);
@@ -310,7 +312,7 @@ void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fat
     return change_state(entry, State::kRemoved);
   change_state(entry, State::kLost);
   if (!entry.is_sealed || entry.place.is_open_ended || was_open)
-    entry.digest = {};  // it may have grown
+    entry.digest = kUnknownBytes;  // it may have grown
 }
 
 // Each opening is heard, so no other file need be asked. One that is closed by now may have grown
@@ -353,7 +355,8 @@ void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top,
     // The kernel adds those words to the path of an open file that has no name.
     if (!is_deleted(path) || path.ends_with(" (deleted)") || is_left_out(top, name)) continue;
     if (is_heard_out(write, missed, path)) {
-      change_state(manifest_.entries[name] = {.place = write.place}, State::kLost);
+      change_state(manifest_.entries[name] = {.place = write.place, .digest = kUnknownBytes},
+                   State::kLost);
     } else if (write.place.run == manifest_.run) {
       fates.writes[path] = write;
     }

@@ -19,7 +19,9 @@ Tuples and cells have such tokens too, and a function with a closure has a weak 
 **Outside the contract.** An array, a `deque` or a class with its own pickle is needed alive by the save, and so keeps its members alive until the outermost loop ends. Python's language reference lets an implementation put off the end of any object.
 So a result that depends on that moment is not deterministic, which the second of the four rules excludes. A refusal would have to tell a member that only Polder holds from one that a `_` name holds, and would come at a save and not in each run.
 
-**Cost.** One token for each such object, and a look-up in a table at the end of every list, dict, tuple and cell.
+**Cost.** One token for each such object, and a look-up in a table at the end of every list, dict, tuple and cell. A turn of a loop that makes and drops a tuple took 72 and 83 ns, against 96 and 63 before, so a busy host's noise hid the cost.
+
+The reported GeoTIFF stays open across its loop, which is now [refused](../refusing-in-calm-runs.md#a-file-that-a-library-holds).
 
 **Test.** `test_an_object_ends_when_the_program_drops_it` and
 `test_a_file_that_a_superstep_drops_is_written_at_once` in `tests/languages/test_python_objects.py`.

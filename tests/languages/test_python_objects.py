@@ -399,6 +399,31 @@ def test_tuples_that_have_ended_or_were_filled_anew_come_back(stop_and_resume):
     assert (result.status, result.stdout) == (0, "50\n" * 2), result.stderr
 
 
+def test_closures_that_have_ended_fail_no_restore(stop_and_resume):
+    body = """
+        def counter(seen):
+            count = 0
+            def tick():
+                nonlocal count
+                count += 1
+                seen.append(count)
+                return sum(seen)
+            return tick
+
+        tick, total = counter([]), 0
+        for year in job.supersteps(3):
+            total += tick()
+            scratch = None
+            if year.number < 2:
+                scratch = counter([year.number])
+                continue
+            tick = None
+    """
+    end = "        job.print(total)"
+    result = stop_and_resume(body + textwrap.indent(HOLD, "    ") + end)
+    assert (result.status, result.stdout) == (0, "10\n" * 2), result.stderr
+
+
 def test_slow_looks_leave_no_doubt_of_an_early_change_before_a_return():
     """One look at the file takes so long that no time is left for more."""
     source = """

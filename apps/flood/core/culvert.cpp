@@ -50,7 +50,7 @@ Capacity capacity_of(const Culvert& culvert, double head) {
   const double unit_speed =
       speed_at_unit_slope(static_cast<float>(area / perimeter), culvert.manning * culvert.manning);
   const double friction = 2 * scheme::kGravity * culvert.length / (unit_speed * unit_speed);
-  return {inlet, 2 * scheme::kGravity * area * area / (culvert.loss + friction), area};
+  return {inlet, 2 * scheme::kGravity * area * area / (culvert.loss + friction)};
 }
 
 }  // namespace flood

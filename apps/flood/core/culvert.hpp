@@ -8,7 +8,6 @@ namespace flood {
 struct Capacity {
   double inlet = 0;        // m3/s
   double conductance = 0;  // the barrel's squared flow for each metre of fall
-  double area = 0;         // of the water in the barrel
 };
 
 // For water that stands `head` above its floor at the inlet.

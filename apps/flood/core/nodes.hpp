@@ -17,25 +17,28 @@ struct Problem;
 
 // What one end of a pipe tells the other.
 struct Signal {
-  // A link holds zeros at first. A culvert's outlet sends back what it has no room for.
-  enum Kind : std::int32_t { kNone, kPlain, kSendsBack };
+  // A link holds zeros at first. The culverts of earlier releases also have a kind 2, which is
+  // plain.
+  enum Kind : std::int32_t { kNone = 0, kPlain = 1, kWave = 3 };
 
-  std::int64_t taken = 0;  // grains of depth that have entered there since time 0
+  std::int64_t taken = 0;  // grains of depth that it has sent on since time 0
   float bed = 0;
   float depth = 0;
   std::int32_t kind = kNone;
-  float flow = 0;  // m3/s that entered in that step
+  float flow = 0;  // m3/s that entered in that step. Of a wave, its cushion in m
 };
 
 // A plain value with no padding, which starts as zeros.
 struct NodeState {
   Signal said;
   Signal heard;
-  std::int64_t given = 0;  // grains that have left the pipe here
+  std::int64_t given = 0;  // grains that it has taken from the other end's
   double owed = 0;         // the part of a grain that is yet to enter
-  double since = 0;  // when a breach began, or the m3/s at which water that waits here had entered
-  float flow = 0;    // m3/s that entered in the last step
-  std::int32_t is_on = 0;  // a pump runs, or a breach has begun. At a culvert, its wave's height
+  // When a breach began. At a pump, the m3/s at which water that waits here had entered. At a
+  // culvert, those of the last step, which are negative if they left.
+  double since = 0;
+  float flow = 0;          // m3/s that entered in the last step
+  std::int32_t is_on = 0;  // a pump runs, or a breach has begun. At a culvert, the head around
 };
 
 // The nodes of a problem: both ends of each pipe's strands, and then, row by row, the cells in and

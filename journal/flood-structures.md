@@ -20,7 +20,7 @@ Had they acted after the faces, a pump could have emptied a cell whose flows wer
 A cap that is safe for the pit would spoil the steady flow. So the flow is the formula's or less. In each round trip it may grow by a quarter, and by a fifth of what would level one cell.
 A flow that has lasted a round trip has shown that its pond is large. A culvert of 4 by 2 m that followed a rise of 2 m into one cell overshot by 3 to 7 cm, at 3, 12 and 50 cells' distance. Steady flows are within 0.05% of the formulas.
 
-Since then an outlet [sends back](bugs/culvert-lifts-a-pit-above-its-lake.md) what a pit cannot hold, and both ends [damp their own waves](bugs/culvert-in-a-ditch-passes-almost-nothing.md).
+Later an outlet [sent back](bugs/culvert-lifts-a-pit-above-its-lake.md) what a pit could not hold, and both ends [damped their own waves](bugs/culvert-in-a-ditch-passes-almost-nothing.md). [Waves in a channel](flood-culverts-as-channels.md) have replaced all of that.
 
 **One cell chokes a wide mouth.** Our first culvert had one cell at each end. On cells of 1 m, one of 8 m passed 9.4 of 11.9 m³/s, with no sign of trouble. As eight strands side by side it passes 11.7 to 11.8.
 

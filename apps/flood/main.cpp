@@ -43,6 +43,7 @@ void run(polder::Job& job, Options options) {
     scenario().problem.arrival_depth = as_run.arrival_depth;
     scenario().problem.records = as_run.records;
     scenario().problem.pipes = as_run.pipes;
+    scenario().problem.breaches = as_run.breaches;
     scenario().problem.inflows_to_open_edges = as_run.inflows_to_open_edges;
     // A job cannot change its files, so it keeps what was accepted when it began.
     if (!is_inherited && !options.out.empty())
@@ -64,6 +65,9 @@ void run(polder::Job& job, Options options) {
   // A process on its own has no number, and nothing resumes it.
   const std::uint64_t id = job.untyped().job_id();
   if (!options.out.empty()) {
+    commission.require_earlier_names = [&] {
+      gis().require_earlier_names(scenario().problem, options.out);
+    };
     commission.open_results = [&] {
       return gis().open_result_files(scenario(), options.out, Stage::kFinal, id);
     };

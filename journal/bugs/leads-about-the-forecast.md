@@ -15,5 +15,5 @@ They came from independent testing of the forecast, by a model, with no script t
 | Water in deep pits swings for good | Not shown. In 24 drawn basins the worst swing was 0.51 m after 1,000 s, 12 mm after 4,000 s and 0.6 mm after 10,000 s (`tests/flood_physics/test_settling.py`) |
 | Small flows into very deep cells are rounded to zero | Shown, and left. The water waits at the brink, and none is lost. Beside a pit of 400 m it stood 1 cm deep, and 3 cm with a step of 0.003 s |
 | A drowned sill at 43 degrees passes 20% less | Not shown: 5% less, in a channel that passes 3.5% less without it |
-| A long culvert takes half an hour to reach its flow | Shown, and [open](long-culvert-is-slow-to-start.md) |
+| A long culvert takes half an hour to reach its flow | Shown, and [fixed](long-culvert-is-slow-to-start.md) |
 | A line's discharge changes when the grid is turned | Only if an end lies just on a cell's centre, and so is moved to another corner: 5% in our try. Otherwise all four turns gave the same digits |

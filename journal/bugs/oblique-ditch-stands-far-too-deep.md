@@ -1,6 +1,6 @@
 # An oblique ditch of two cells stands far too deep
 
-**Open.**
+**No bug of the scheme.** It is a limit of the raster, which [the accuracy page](../../docs/flood-accuracy.md#accuracy) states.
 
 **Found by:** independent testing of the forecast, by a model.
 
@@ -13,4 +13,11 @@
 critical flow, and so would every real gap of one cell. The terrain does not tell the two apart. It needs finer cells, or walls within a
 cell.
 
-**Test:** `tests/flood/test_oblique_channel.py`, as an expected failure.
+**Evidence:** Each cell of the same staircase was cut into 16. A scheme at fault would then come nearer to the normal depth. Instead the ditch lost more head, as a share of its bed's fall:
+
+| cells wide | drift in each row | as it is | on the finer cells |
+|---|---|---|---|
+| 2 | 0.3; 0.7; 1 | 0.96; 0.97; 1.08 | 2.23; 3.14; 3.15 |
+| 4 | 0.7; 1 | 1.03; 1.05 | 1.71; 1.73 |
+
+**Test:** `tests/flood/test_oblique_channel.py` keeps it as an expected failure, for a model that knows the ground within a cell.

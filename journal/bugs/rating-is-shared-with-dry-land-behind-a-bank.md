@@ -8,6 +8,6 @@
 
 **Fix.** The files do not say whether the gauge measures one channel or all: leaving out what a bank parts off would be as wrong for a braided river. So a new forecast is refused if the river could stand over 0.25 m too high. The message gives both boxes, and `braided = true` states the other meaning. The first version looked only at the ground, and missed a bank that is a `[[levee]]`. Sharing by the true depths would take a sum over machines in every step.
 
-**Cost.** A rated whole edge of real terrain often needs a `box` now. A forecast that resumes is not checked, and keeps the error.
+**Cost.** A rated whole edge of real terrain often needs a `box` now. A forecast of 0.4.0 or earlier at first kept the error when it resumed. It now gets the same check. `braided = true` changes no value, so any job can take it. A box changes the water, so it takes `--accept-incomplete-save`, or a new start for a job that began as a hot start or before 0.4.0.
 
-**Test.** `test_a_rating_is_not_shared_with_dry_land_behind_a_bank` and the three after it, in `tests/flood_physics/test_outflows.py`.
+**Test.** `test_a_rating_is_not_shared_with_dry_land_behind_a_bank` and the three after it, in `tests/flood_physics/test_outflows.py`, and for a resume `tests/flood/test_old_readings.py`.

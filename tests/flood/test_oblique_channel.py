@@ -57,6 +57,8 @@ def test_the_depth_is_normal_whatever_the_step(tmp_path, width, limit, drift):
     assert abs(finer - depth) < 0.01
 
 
-@pytest.mark.xfail(strict=True, reason="each step of its walls leaves a neck of one cell")
+@pytest.mark.xfail(
+    strict=True, reason="the raster has a neck of one cell at each step of its walls"
+)
 def test_a_ditch_of_two_cells_has_its_normal_depth(tmp_path):
     assert settle(tmp_path, 2, 0.7)[0] == pytest.approx(NORMAL_DEPTH, rel=0.17)

@@ -120,11 +120,37 @@ def test_a_radar_with_unwritten_pixels_beside_the_terrain_is_unchanged(stopped):
     assert rain == pytest.approx(0.08 * 80**2, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="accepted-old-forecast-takes-other-gauges")
-def test_the_users_word_allows_no_other_gauges(stopped):
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ('name = "bridge"', 'name = "town"\nx = 55\ny = 55\n[[gauge]]\nname = "bridge"'),
+        (r"(?s)\[\[gauge.*", ""),
+        ("y = 15", 'y = 15\n[[line]]\nname = "road"\npoints = [[40, 0], [40, 80]]'),
+    ],
+)
+def test_the_users_word_allows_no_other_gauges(stopped, old, new):
     forecast = stopped("masked-radar-of-0.4.0")
-    forecast.edit('name = "bridge"', 'name = "town"\nx = 55\ny = 55\n[[gauge]]\nname = "bridge"')
+    scenario = (forecast.path / "scenario.toml").read_text()
+    forecast.edit(old, new)
     assert "since this job began" in forecast.refusal(f"{INPUTS} {INCOMPLETE}")
+    (forecast.path / "scenario.toml").write_text(scenario)
+    forecast.finish(INPUTS)
+
+
+@pytest.mark.parametrize("remedy", ["braided = true", r"box = \[.*?\]"])
+def test_a_job_of_0_4_shares_no_rating_with_dry_land(stopped, remedy):
+    """The save is of flat ground, so this gives it the bank and the outflow."""
+    forecast = stopped("masked-radar-of-0.4.0")
+    lines = (forecast.path / "dem.asc").read_text().splitlines()
+    lines[-3] = "5 " * 8
+    (forecast.path / "bank.asc").write_text("\n".join(lines) + "\n")
+    forecast.edit("dem.asc", "bank.asc")
+    (forecast.path / "rating.csv").write_text("level,discharge\n0,0\n1,1\n2,3\n3,6\n")
+    forecast.edit(r"\[\[gauge", '[[outflow]]\nedge = "east"\nrating = "rating.csv"\n[[gauge')
+    refusal = forecast.refusal(f"{INPUTS} {INCOMPLETE}")
+    assert "a bank parts" in refusal
+    forecast.edit("rating = ", f"{re.search(remedy, refusal)[0]}\nrating = ")
+    forecast.finish(f"{INPUTS} {INCOMPLETE}")
 
 
 def test_any_number_of_series_takes_the_offered_lines(stopped):

@@ -270,11 +270,15 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   if (began_with_0_4) commission.read_as_0_4();
   const auto whole_problem = [&] {
     const Problem& problem = commission.problem();
-    if (began_with_0_4) require_digest_of_0_4(problem, keeps_results, outline);
-    const bool is_of_0_4 =
-        began_with_0_4 || require_digest(problem, keeps_results, digest, old != nullptr) !=
-                              migration::kMarkOfLaterJobs;
+    if (began_with_0_4 && !require_digest_of_0_4(problem, keeps_results, outline) &&
+        job.rank() == kEditor)
+      commission.require_earlier_names();
+    const std::uint64_t mark =
+        began_with_0_4 ? 0 : require_digest(problem, keeps_results, digest, old != nullptr);
+    const bool is_of_0_4 = mark < migration::kMarkOfBreachesByCentres;
+    if (old || is_of_0_4) require_sound_ratings(problem, began_with_0_4);
     Problem given = old ? migration::Predecessor::inherited(problem) : problem;
+    if (mark < migration::kMarkOfLaterJobs) migration::keep_cells_of_breaches(given);
     // The first save of 0.4.0 may have its outline alone.
     if (is_of_0_4 || !outline.needs_all) migration::declare_as_0_4(given);
     if (commission.approve) commission.approve(given, old != nullptr);

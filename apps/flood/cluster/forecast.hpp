@@ -27,6 +27,8 @@ struct Commission {
   std::function<Bulletins&()> bulletins;  // may be unset. Used only if the problem has feeds
   Approve approve;
   std::function<void()> read_as_0_4;  // ends the life of any problem that was given
+  // Throws unless the job's tables so far name the problem's gauges, lines and structures.
+  std::function<void()> require_earlier_names = [] {};
 };
 
 // Runs a whole forecast as one worker of `job`, and prints its summary. Throws InputError.

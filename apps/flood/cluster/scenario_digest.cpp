@@ -57,9 +57,13 @@ std::uint64_t require_digest(const Problem& problem, bool keeps_results, std::ui
                   problem.misread_by_0_4));
 }
 
-void require_digest_of_0_4(const Problem& problem, bool keeps_results, const Outline& saved) {
+bool require_digest_of_0_4(const Problem& problem, bool keeps_results, const Outline& saved) {
   if (frame_of(Outline::of(problem)) != frame_of(saved)) throw InputError(kHasChanged);
-  if (polder::core::is_old_save_accepted()) return;
+  const bool is_unchanged =
+      problem.misread_by_0_4.empty() &&
+      find_mark(problem, keeps_results, digest_of_scenario(saved.hollow_problem(), keeps_results),
+                false);
+  if (is_unchanged || polder::core::is_old_save_accepted()) return is_unchanged;
   constexpr const char* kRemedy =
       "add --accept-incomplete-save to go on from the save with the right reading";
   if (!problem.misread_by_0_4.empty()) {
@@ -68,11 +72,21 @@ void require_digest_of_0_4(const Problem& problem, bool keeps_results, const Out
                     "again with a new --dir, or {}",
                     problem.misread_by_0_4, kRemedy));
   }
-  if (find_mark(problem, keeps_results, digest_of_scenario(saved.hollow_problem(), keeps_results),
-                false))
-    return;
   throw InputError(fmt::format("{}. If you have only mended what 0.4.0 misread, you may also {}",
                                kHasChanged, kRemedy));
+}
+
+void require_sound_ratings(const Problem& problem, bool can_be_mended) try {
+  for (const Requirement& requirement : problem.requirements) {
+    if (requirement.check_old_job) requirement.check_old_job();
+  }
+} catch (const InputError& error) {
+  throw InputError(fmt::format(
+      "{}\nAn earlier release began this job, and did not check that. With that line, resume with "
+      "--accept-changed-inputs. With another box, its water so far may be too high: start again "
+      "with a new --dir{}",
+      error.what(),
+      can_be_mended ? ", or go on from it with that flag and --accept-incomplete-save" : ""));
 }
 
 }  // namespace flood

@@ -14,7 +14,10 @@ std::uint64_t require_digest(const Problem& problem, bool keeps_results, std::ui
                              bool is_taken_over);
 
 // For a job that 0.4.0 began with that outline. The user may let it go on with the right reading of
-// a file that was misread.
-void require_digest_of_0_4(const Problem& problem, bool keeps_results, const Outline& saved);
+// a file that was misread. Returns false if it then has only the user's word for the scenario.
+bool require_digest_of_0_4(const Problem& problem, bool keeps_results, const Outline& saved);
+
+// For a job whose release did not check them. Only one with an outline can take a mended scenario.
+void require_sound_ratings(const Problem& problem, bool can_be_mended);
 
 }  // namespace flood

@@ -228,6 +228,7 @@ struct Requirement {
   // Both take what each search has found in the whole grid. The first throws InputError.
   std::function<void(std::span<const Finding> least)> check;
   std::function<std::string(std::span<const Finding> least)> remark;  // for the user, if set
+  std::function<void()> check_old_job;  // if set, a part that 0.4.0 and earlier left unchecked
 };
 
 struct Problem;

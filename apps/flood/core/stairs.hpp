@@ -24,6 +24,11 @@ inline double dot(const Segment& one, const Segment& other) {
          (one[1].column - one[0].column) * (other[1].column - other[0].column);
 }
 
+// The share of the way along an endless line that is abreast of a point.
+inline double share_along(const Segment& line, const GridPoint& point) {
+  return dot(line, {line[0], point}) / dot(line, line);
+}
+
 inline double length_of(const Segment& line) { return std::sqrt(dot(line, line)); }
 
 // Between two shares of its length.
@@ -39,6 +44,30 @@ inline Crest part_of(Crest crest, double from, double to) {
 inline double side_of(const GridPoint& point, const Segment& line) {
   return (line[1].row - line[0].row) * (point.column - line[0].column) -
          (line[1].column - line[0].column) * (point.row - line[0].row);
+}
+
+// The share of the way along a line at which another, endless one crosses it.
+inline double crossing(const Segment& line, const Segment& other) {
+  return side_of(line[0], other) / (side_of(line[0], other) - side_of(line[1], other));
+}
+
+inline GridPoint centre_of(const Window& cell) {
+  return {static_cast<double>(cell.top) + 0.5, static_cast<double>(cell.left) + 0.5};
+}
+
+inline Window cell_under(const GridPoint& point) {
+  return Window{0, 0, 1, 1}.shifted(static_cast<Index>(std::floor(point.row)),
+                                    static_cast<Index>(std::floor(point.column)));
+}
+
+// From the centre of its own cell to that of the next.
+inline Segment way_through(const CellFace& face) {
+  return {centre_of({face.row, face.column}), centre_of({face.next_row(), face.next_column()})};
+}
+
+inline Segment corners_of(const CellFace& face) {
+  return {{{static_cast<double>(face.next_row()), static_cast<double>(face.next_column())},
+           {static_cast<double>(face.row + 1), static_cast<double>(face.column + 1)}}};
 }
 
 // Whether they are within 45 degrees of each other, either way.

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -113,6 +114,13 @@ struct Pipe {
 
 // Lowers the ground of some cells, and the crests on their faces, at an even pace.
 struct Breach {
+  // As the members below.
+  struct Gap {
+    Window cells;
+    std::optional<Segment> box;
+    std::vector<Crest> flanks;
+  };
+
   std::string name;
   Window cells;
   double start = 0;
@@ -121,11 +129,15 @@ struct Breach {
   float bottom = 0;
   // Its north-west and south-east corners. If set, crests sink only as far as they are drawn in it.
   std::optional<Segment> box;
-  // Where it ends within a cell of a dike of the terrain: faces that are as long as the gap is
-  // drawn there, with the height of the intact ground.
+  // In a dike of the terrain, the faces towards one side, with the height of the intact ground.
+  // Together they are as long as the gap is drawn.
   std::vector<Crest> flanks;
   Window cells_of_0_4 = cells;  // around which a job of that release has its nodes
+  Gap by_centres;               // for a job that began before a box sank all cells that it touches
 
+  void set(const Gap& gap) {
+    std::tie(cells, box, flanks) = std::tie(gap.cells, gap.box, gap.flanks);
+  }
   bool takes(const CellFace& face) const { return !(face.both_cells() & cells).empty(); }
 };
 

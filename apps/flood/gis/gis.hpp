@@ -32,6 +32,8 @@ struct Gis {
                                 const std::string& zarray, bool is_described);
   std::string (*pack_chunk)(std::span<const float> values);
   void (*unpack_chunk)(std::string_view bytes, std::span<float> values);
+
+  void (*require_earlier_names)(const Problem& problem, const std::filesystem::path& folder);
 };
 
 // Loads the module at the first call. Throws InputError if it or GDAL is not installed.

@@ -9,16 +9,10 @@ namespace flood {
 namespace {
 
 // A way that ends on the levee counts, and one that starts on it does not.
-bool crosses(const Segment& way, const Levee& levee) {
-  return std::ranges::any_of(levee.drawn, [&](const Segment& line) {
-    const double start = side_of(way[0], line);
-    return start != 0 && start * side_of(way[1], line) <= 0 &&
-           side_of(line[0], way) * side_of(line[1], way) <= 0;
-  });
-}
-
-GridPoint centre_of(const Window& cell) {
-  return {static_cast<double>(cell.top) + 0.5, static_cast<double>(cell.left) + 0.5};
+bool crosses(const Segment& way, const Segment& line) {
+  const double start = side_of(way[0], line);
+  return start != 0 && start * side_of(way[1], line) <= 0 &&
+         side_of(line[0], way) * side_of(line[1], way) <= 0;
 }
 
 }  // namespace
@@ -29,10 +23,19 @@ double distance(const GridPoint& one, const GridPoint& other) {
   return std::sqrt(down * down + across * across);
 }
 
+std::optional<std::size_t> levee_across(const Segment& way, const Problem& problem,
+                                        const std::function<bool(const Segment&)>& counts) {
+  for (std::size_t levee = 0; levee < problem.levees.size(); ++levee) {
+    for (const Segment& line : problem.levees[levee].drawn) {
+      if (crosses(way, line) && counts(line)) return levee;
+    }
+  }
+  return std::nullopt;
+}
+
 bool is_behind_levee(const Window& cell, const GridPoint& seen_from, const Problem& problem) {
-  return std::ranges::any_of(problem.levees, [&](const Levee& levee) {
-    return crosses({seen_from, centre_of(cell)}, levee);
-  });
+  return levee_across({seen_from, centre_of(cell)}, problem, [](const Segment&) { return true; })
+      .has_value();
 }
 
 Pipe::End cell_beside(const GridPoint& point, const GridPoint& stated, const Problem& problem) {

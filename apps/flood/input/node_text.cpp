@@ -1,5 +1,7 @@
 #include "input/node_text.hpp"
 
+#include <array>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace flood {
@@ -35,6 +37,28 @@ Wiring wiring_of(const Json& parts, Problem problem) {
     return std::ranges::count_if(
         one.parts, [&](const Wiring::Part& part) { return parts.contains(part.identity); });
   });
+}
+
+// Earlier releases gave a breach fewer cells. All of today's learn when it began.
+void add_earlier_breaches(const Json& parts, const Problem& problem,
+                          std::vector<NodeRecord>& records) {
+  Problem earlier = problem;
+  for (Breach& breach : earlier.breaches) breach.set(breach.by_centres);
+  Problem of_0_4 = problem;
+  for (Breach& breach : of_0_4.breaches) breach.cells = breach.cells_of_0_4;
+  const std::array wirings{Wiring(problem), Wiring(earlier), Wiring(of_0_4)};
+  for (std::size_t number = 0; number < wirings[0].parts.size(); ++number) {
+    const auto saved = std::ranges::find_if(wirings, [&](const Wiring& wiring) {
+      return parts.contains(wiring.parts[number].identity);
+    });
+    if (saved == wirings.begin() || saved == wirings.end()) continue;
+    double start = HUGE_VAL;
+    for (const Json& row : parts.at(saved->parts[number].identity))
+      start = std::min(start, record_in(row).state.since);
+    const Wiring::Part& part = wirings[0].parts[number];
+    for (std::size_t node = 0; node < part.nodes && start < HUGE_VAL; ++node)
+      records.push_back({.node = part.first_node + node, .state = {.since = start, .is_on = 1}});
+  }
 }
 
 }  // namespace
@@ -78,6 +102,7 @@ std::optional<std::vector<NodeRecord>> nodes_in(const std::string& text,
       for (; record.age < end; ++record.age) records.push_back(record);
     }
   }
+  add_earlier_breaches(json.at("parts"), scenario.problem, records);
   return records;
 } catch (const Json::exception&) {
   return std::nullopt;

@@ -100,9 +100,10 @@ Requirement usable(const Shared& scenario, std::size_t number, const std::string
         if (rating) check_rating(*scenario, *rating, lowest[0], place);
       }};
   if (outflow.rating && !outflow.is_braided) {
-    requirement.check = [=, check = requirement.check](std::span<const Finding> lowest) {
-      check(lowest);
-      check_one_channel(*scenario, number, place);
+    requirement.check_old_job = [=] { check_one_channel(*scenario, number, place); };
+    requirement.check = [both = requirement](std::span<const Finding> lowest) {
+      both.check(lowest);
+      both.check_old_job();
     };
   }
   if (!outflow.slope && !outflow.rating) {

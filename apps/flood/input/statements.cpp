@@ -117,7 +117,13 @@ bool Statements::had_text(const toml::table& scenario, bool is_taken_over,
     if (!may_be_new) return Origin::kOld;
     return is_needed_.contains(key) && is_needed_.at(key)() ? Origin::kLikelyNew : Origin::kUnknown;
   };
-  return any_earlier_text(scenario, origin_of, is_saved);
+  if (any_earlier_text(scenario, origin_of, is_saved)) return true;
+  // To say that a river is braided only lifts a check.
+  toml::table plain = scenario;
+  if (toml::array* const outflows = plain["outflow"].as_array()) {
+    outflows->for_each([](toml::table& outflow) { outflow.erase("braided"); });
+  }
+  return plain != scenario && any_earlier_text(plain, origin_of, is_saved);
 }
 
 }  // namespace flood

@@ -22,4 +22,7 @@ Breach read_breach(const Section& section, const Section& top, const Terrain& te
 Requirement stands_above_ground(const Levee& levee, const Terrain& terrain, std::string place);
 Requirement lowers_something(const Breach& breach, const Problem& problem, std::string place);
 
+// As a requirement, it stops no job that has begun.
+Requirement refusal_of_cut_off(std::string place);
+
 }  // namespace flood

@@ -33,6 +33,28 @@ record speaks against the program. [Three](bugs/two-sick-machines-end-the-job.md
 
 A bug in the program now costs one more rollback before the job fails.
 
+## Errors that the program meets
+
+Up to `40150740` the rule covered only workers that died. One that *said* what was wrong ended the job, with spares idle: 3 of 3 forecasts for two seconds of low memory on one machine,
+and 2 of 2 for each of a read-only results folder, a spare without that mount, and a spare without the terrain's. An error is now a death that condemns its machine at once.
+
+| choice | options | why |
+|---|---|---|
+| which errors | by `errno`; all failures; **all that the program did not decide on** | Libraries such as GDAL lose the `errno`, and a stale mount has none. But `fail` is documented to end the job, and it is how programs, the tests and the simulator report a wrong value. A second try could hide that. The same goes for a replay that differs |
+| a second try on the same machine | as for a crash; **none** | A bad mount stays, and each try redoes the work since the save |
+| a mistake in the input | three tries for every error; **count the pod's errors first** | Each of 64 pods would roll back twice and blame two sound machines for one typing error. So a member reports its error and waits 2 s, and three domains with one fail the job at once. The price is those 2 s for a bad machine |
+| the message | in each `fault` line; **in an event, the status, and the failure** | It would come three times. The price: if the restart fails for another reason, the first error is only in the events |
+| the place of a shortage of memory | the rounds sent; **the pod's save** | Memory is sampled twice a second, so no two machines would agree, and a seat that fits nowhere would go through every spare |
+| an input that the agent refuses | always move; **only if it is missing, or no round has left that agent** | Otherwise another pod may hold values that rest on an edited file, and a rollback of one pod would hide that |
+
+**The wrong machine can meet the error.** A spare without the results' mount wrote its drafts of frames into the empty folder beneath, with success, and rank 0 then missed them. Moving rank 0 twice would have failed the job.
+So each writer of a draft first looks for the mark that rank 0 has left. It asks only whether the mark exists, since a file server's client may show old content for a while.
+
+A mistake that only one rank can meet costs two rollbacks before the job fails. An error that rests on an observed value comes again on any machine, so the forecast refuses a live file before it observes its rows. Our first version did so afterwards, and the third try no longer knew the reason.
+What an MPI program has read is replayed, errors included, so `MPI_Abort` gets no second try.
+
+An agent that cannot allocate now halts only itself, and so counts as a crash. The control store's data leaves a file server, since all three keepers would stall with it. That was tested with a faked `statfs` only.
+
 ## Hangs
 
 The limit is 120 s, ten times what the peers took, and ten times the run's longest stretch. The last makes a false alarm rare: it can recur only for a superstep that is ten times as long again.

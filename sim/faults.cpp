@@ -213,7 +213,9 @@ bool Faults::sicken(Agent& victim) {
   cure();
   sick_ = &victim.host();
   victim.strike();
-  sick_->ailment = ailment;
+  // To the pod, these three are one symptom.
+  constexpr std::array kEnds{kDies, kBadMount, kLowMemory};
+  sick_->ailment = ailment == kDies ? kEnds.at(index(victim.member().id) % kEnds.size()) : ailment;
   sick_->disk.full = sick_->ailment == kNone;
   return true;
 }

@@ -26,7 +26,7 @@ enum class FaultKind : std::uint8_t {
   kDrain,
   kDrainSeveral,  // beyond the promise, also more than their pods can do without
   kSlowLinks,  // a huge frame fills the bulk lanes of one machine for longer than the cut-off time
-  kSickMachine,  // its workers die, are killed or hang, or its disk fails
+  kSickMachine,  // its workers die, are killed or hang, or its disk, a mount or its memory fails
   kPartialCut,   // one link loses all frames or the large ones, or all of one host's lose those
   kOverload,     // many machines stall at once, and those that are evicted come back
   // These may halt the job, which must then resume.

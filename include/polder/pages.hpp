@@ -24,6 +24,9 @@ void tell_of_command(Worker& worker);
 // Fails the job over something that the user can mend, and then resume it.
 void report_obstacle(Worker& worker, std::string_view message);
 
+// Gives up over an error that may be this machine's alone. The job fails if others meet it too.
+void report_error(Worker& worker, std::string_view message);
+
 // What the next `observe` will hand back. None if it will look afresh.
 std::optional<std::vector<std::byte>> next_observed(Worker& worker);
 // The last value that this worker has yet to be handed back.

@@ -8,6 +8,7 @@
 #include "loop.hpp"
 #include "polder/binding.hpp"
 #include "polder/error.hpp"
+#include "polder/pages.hpp"
 #include "polder/zarr.hpp"
 #include "sets.hpp"
 #include "stencil.hpp"
@@ -135,6 +136,9 @@ void bind_control(py::class_<Worker>& type) {
            [](Worker& self, std::uint64_t step) { self.core().end_loop(StepId{step}); });
   type.def("finish", [](Worker& self) { self.core().finish(); });
   type.def("fail", [](Worker& self, std::string_view message) { self.job->fail(message); });
+  type.def("report_error", [](Worker& self, std::string_view message) {
+    polder::core::report_error(self.core(), message);
+  });
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {
     self.core().print(StepId{step}, line);
   });

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import os
 import traceback
 from types import TracebackType
@@ -53,8 +52,8 @@ class Job(Scope):
             self._worker.finish()
             return
         text = "".join(traceback.format_exception(error)).rstrip()
-        with contextlib.suppress(_core.Error):  # says nothing if a misuse has been reported
-            self.fail("uncaught exception\n" + text.encode(errors="replace").decode())
+        # This says nothing if a misuse has been reported.
+        self._worker.report_error("uncaught exception\n" + text.encode(errors="replace").decode())
         if not isinstance(error, _core.Error):  # for which Python shows where it came from
             raise SystemExit(1)
 

@@ -61,7 +61,7 @@ struct Disk {
 };
 
 // What befalls every worker of a host as it computes.
-enum class Ailment : std::uint8_t { kNone, kDies, kIsKilled, kHangs };
+enum class Ailment : std::uint8_t { kNone, kDies, kIsKilled, kHangs, kBadMount, kLowMemory };
 
 // An address and a disk, which outlast the agents that come and go there.
 struct Host {

@@ -105,13 +105,24 @@ void Worker::sleep() { scheduler_ = std::move(scheduler_).resume(); }
 
 void Worker::wake() { wake_after(kWakeUp); }
 
+void Worker::suffer(Ailment ailment) {
+  if (ailment == Ailment::kLowMemory) {
+    agent_.post(input::ShortOfMemory{"it is out of memory"});
+  } else if (ailment == Ailment::kBadMount) {
+    const FromWorker error =
+        from_worker::Fail{.message = "Stale file handle", .may_be_local = true};
+    agent_side().note(rank_, error);
+    agent_.hear(rank_, error);
+  } else if (ailment != Ailment::kHangs) {
+    agent_.kill_worker(rank_, ailment == Ailment::kIsKilled);
+  }
+}
+
 void Worker::compute() {
   World& world = agent_.world();
   if (const Ailment ailment = agent_.host().ailment; ailment != Ailment::kNone) {
     agent_.after({}, [ailment, weak = weak_from_this()] {
-      const auto self = weak.lock();
-      if (self && ailment != Ailment::kHangs)
-        self->agent_.kill_worker(self->rank_, ailment == Ailment::kIsKilled);
+      if (const auto self = weak.lock()) self->suffer(ailment);
     });
     while (true) sleep();
   }

@@ -7,6 +7,7 @@
 
 #include "model/worker_messages.hpp"
 #include "world/clock.hpp"
+#include "world/host.hpp"
 #include "world/table.hpp"
 
 namespace polder::sim {
@@ -29,6 +30,7 @@ class Worker : public Port, public std::enable_shared_from_this<Worker> {
   TableAgentSide& agent_side() { return table_->agent_side(); }
 
   // On its own fiber.
+  void suffer(Ailment ailment);
   void compute();
   void sleep();
   // On any other, after sleep().

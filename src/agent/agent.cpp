@@ -88,8 +88,11 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
   }
 }
 
-// Call while handling an exception. Unless the cause is lasting, a resume may well do better.
-Ending ending_by_exception(const std::string& machine) {
+// Call while handling an exception. A resume may well do better, and so may another machine.
+Ending ending_by_exception(const AgentOptions& options) {
+  const std::string& machine = options.member.name;
+  const bool has_peers = options.settings.protect && !options.settings.lone;
+  const Outcome without_memory = has_peers ? Outcome::kHalted : Outcome::kFailed;
   try {
     throw;
   } catch (const PortUnavailable& error) {
@@ -97,12 +100,12 @@ Ending ending_by_exception(const std::string& machine) {
   } catch (const UsageError& error) {
     return {Outcome::kRefused, error.what()};
   } catch (const std::bad_alloc&) {
-    return {Outcome::kFailed, machine +
-                                  " ran out of memory. Use more machines, or a smaller problem" +
-                                  describe_memory_limits()};
+    return {without_memory, machine +
+                                " ran out of memory. Use more machines, or a smaller problem" +
+                                describe_memory_limits()};
   } catch (const std::system_error& error) {
-    const bool is_lasting = error.code() == std::errc::not_enough_memory;
-    return {is_lasting ? Outcome::kFailed : Outcome::kHalted, machine + ": " + error.what()};
+    const bool lacks_memory = error.code() == std::errc::not_enough_memory;
+    return {lacks_memory ? without_memory : Outcome::kHalted, machine + ": " + error.what()};
   }
 }
 
@@ -122,7 +125,7 @@ std::optional<Ending> run_agent(const AgentOptions& options) {
   try {
     return volunteer_until_the_end(options, reporter);
   } catch (const std::exception&) {
-    Ending ending = ending_by_exception(options.member.name);
+    Ending ending = ending_by_exception(options);
     if (ending.outcome == Outcome::kHalted) add_what_is_left(ending, options);
     reporter.publish({.shape = options.settings.shape,
                       .member = options.member,

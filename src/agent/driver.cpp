@@ -365,7 +365,7 @@ void Driver::on_turn() {
   const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
   const bool waits_for_workers = workers_.is_launching() && now < report_due_ + kLongestReportDelay;
   if (is_report_due && !waits_for_workers) publish(now);
-  memory_watch_.tend(now);
+  if (auto shortage = memory_watch_.tend(now)) on_input(std::move(*shortage));
   await_turn(advance_is_due_ ? now + kTurnAtEase : next_turn());  // the advance brings it forward
 }
 

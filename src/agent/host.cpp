@@ -37,11 +37,12 @@ std::optional<std::uint64_t> read_field(const fs::path& path, std::string_view w
 struct MemoryFiles {
   const char* limit;
   const char* usage;
-  std::array<const char*, 2> cache;  // counted in the usage, but given up on demand
+  std::array<std::string_view, 3> cache;  // counted in the usage, but given up on demand
 };
 
-constexpr std::array<MemoryFiles, 2> kVersions{{
-    {"memory.max", "memory.current", {"inactive_file", "active_file"}},
+constexpr std::array<MemoryFiles, 3> kLimits{{
+    {"memory.max", "memory.current", {"inactive_file", "active_file", "slab_reclaimable"}},
+    {"memory.high", "memory.current", {"inactive_file", "active_file", "slab_reclaimable"}},
     {"memory.limit_in_bytes",
      "memory.usage_in_bytes",
      {"total_inactive_file", "total_active_file"}},
@@ -53,18 +54,19 @@ std::uint64_t room_in(const fs::path& group, const MemoryFiles& files, std::uint
   const auto usage = limit ? read_number(group / files.usage) : std::nullopt;
   if (!usage || *limit >= room + *usage) return room;
   std::uint64_t ceiling = *limit;
-  for (const char* field : files.cache)
+  for (const std::string_view field : files.cache)
     ceiling += read_field(group / "memory.stat", field).value_or(0);
   return std::min(room, ceiling - std::min(ceiling, *usage));
 }
 
 }  // namespace
 
-std::uint64_t available_memory_bytes() {
+std::uint64_t available_memory_bytes(const fs::path& root) {
   constexpr std::uint64_t kUnknownKiB = std::numeric_limits<std::uint32_t>::max();
-  std::uint64_t room = read_field("/proc/meminfo", "MemAvailable:").value_or(kUnknownKiB) * 1024;
-  for (const fs::path& group : control_group_folders("memory")) {
-    for (const MemoryFiles& files : kVersions) room = room_in(group, files, room);
+  std::uint64_t room =
+      read_field(root / "proc/meminfo", "MemAvailable:").value_or(kUnknownKiB) * 1024;
+  for (const fs::path& group : control_group_folders("memory", root)) {
+    for (const MemoryFiles& files : kLimits) room = room_in(group, files, room);
   }
   return room;
 }

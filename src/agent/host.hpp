@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 
 #include "os/process/cores.hpp"
@@ -11,7 +12,7 @@
 namespace polder {
 
 // What can still be taken before the kernel starts to kill. Reads a few files.
-std::uint64_t available_memory_bytes();
+std::uint64_t available_memory_bytes(const std::filesystem::path& root = "/");
 
 // What is resident, and is neither shared nor a file's. 0 if the process has ended.
 std::uint64_t private_memory_bytes(pid_t process);

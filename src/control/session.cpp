@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
+#include "control/keepers/data_folder.hpp"
 #include "control/ports.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
@@ -84,7 +85,7 @@ Session::Session(asio::io_context& loop, ControlOptions options, Handlers handle
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_,
               {find_etcd(), own_.machine, own_.address, listen_address(options_),
-               options_.directory / "etcd", identity_, overload_for(options_),
+               choose_data_folder(options_.directory), identity_, overload_for(options_),
                [this](StoreId store) { watch_member(store); }, [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {

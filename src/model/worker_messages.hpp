@@ -187,11 +187,13 @@ struct Unprinted {
   POLDER_FIELDS(text, is_all)
 };
 
-// The program is wrong, so running it again would not help. The job fails with this message.
+// The job fails with this message.
 struct Fail {
   std::string message;
   bool awaits_mending = false;  // as in Ending
-  POLDER_FIELDS(message, awaits_mending)
+  // An error that the program has met, and no finding about the job. Other machines try first.
+  bool may_be_local = false;
+  POLDER_FIELDS(message, awaits_mending, may_be_local)
 };
 
 // The worker has passed the job's last round, and will exit.

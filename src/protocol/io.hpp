@@ -121,6 +121,10 @@ struct DiskStands {
   bool stands = false;
 };
 
+struct ShortOfMemory {
+  std::string message;  // for the job's failure, if other machines do no better
+};
+
 // The answer to Print, in the same order: all its lines are written.
 struct Printed {
   bool is_only_kept = false;  // on this disk, for a launcher that is away, and in no archive
@@ -163,7 +167,7 @@ using Input = std::variant<
     input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
     input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
     input::DrainAsked, input::Flowing, input::Stalled, input::MustGoBack, input::ResultsDelivered,
-    input::EntrySet, input::FileChanged, input::DiskStands>;
+    input::EntrySet, input::FileChanged, input::DiskStands, input::ShortOfMemory>;
 
 namespace effect {
 
@@ -257,8 +261,8 @@ struct DeliverResults {
   Save save;
 };
 
-// For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, kept,
-// replayed, save, job_save, protected, finish, fail and halt. Only one machine notes each.
+// For the job's history. `kind` is one of plan, void, fault, error, slow, view, rollback, restart,
+// kept, replayed, save, job_save, protected, finish, fail and halt. Only one machine notes each.
 struct Note {
   std::string kind;
   std::string text;

@@ -189,6 +189,9 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::DiskFailed& failed) { note_failure(failed); },
           [&](input::DiskStands& disk) { context_.post.set_disk_stands(disk.stands); },
+          [&](input::ShortOfMemory& shortage) {
+            if (pod_member_) pod_member_->note_shortage(std::move(shortage));
+          },
           [&](input::Printed& printed) {
             JobDecisions& decisions = context_.decisions;
             if (printed.is_only_kept && !std::exchange(decisions.has_kept_lines, true))

@@ -229,6 +229,7 @@ void PodMember::obey(Orders orders) {
   orders_ = std::move(orders);
   context_.shelved = orders_.standing.shelved;
   is_newcomer_ = false;
+  if (orders_.standing.shares_an_error) triage_.note_error_is_shared();
   if (!std::exchange(term_->has_orders, true)) {
     std::set<Seat> going_on;
     for (const auto& [seat, seat_workers] : workers_by_seat_) {
@@ -267,6 +268,7 @@ void PodMember::take(MachineId from, Answer answer) {
 
 void PodMember::take(Rank rank, FromWorker message) {
   if (failure_) return;  // it may be the agent's, about an input on which this message rests
+  if (triage_.has_an_error() && !std::holds_alternative<from_worker::Fail>(message)) return;
   if (std::holds_alternative<from_worker::SawSeats>(message)) {
     take_newer(context_.entries, {{kSeesSeatsEntry, {1}}});
   } else if (std::holds_alternative<from_worker::HasStencil>(message)) {
@@ -281,6 +283,7 @@ void PodMember::take(Rank rank, FromWorker message) {
 void PodMember::pass_on(Rank rank, FromWorker message) {
   const Seat seat = context_.seating.seat_of(rank);
   if (!is_running(rank)) return;
+  auto* const fail = std::get_if<from_worker::Fail>(&message);
   if (auto* read = std::get_if<from_worker::Read>(&message)) {
     for (const Lookup& lookup : read->lookups) workers_by_seat_.at(seat).note_read(lookup);
     reads_.begin(rank, std::move(*read));
@@ -288,8 +291,10 @@ void PodMember::pass_on(Rank rank, FromWorker message) {
     read_server_.receive(rank, std::move(*reveal));
   } else if (const auto* await = std::get_if<from_worker::AwaitCauses>(&message)) {
     causes_.take(rank, *await);
-  } else if (auto* fail = std::get_if<from_worker::Fail>(&message);
-             fail && context_.post.observes()) {
+  } else if (fail != nullptr && fail->may_be_local && triage_.can_seats_move()) {
+    triage_.note_error(rank, std::move(*fail), "met an error, which is in events.jsonl",
+                       workers_by_seat_.at(seat).position_of(rank), orders_.standing.base);
+  } else if (fail != nullptr && context_.post.observes()) {
     hold(rank, std::move(*fail));
   } else if (const std::optional<Image> image =
                  workers_by_seat_.at(seat).take(rank, std::move(message))) {
@@ -306,9 +311,21 @@ void PodMember::hold(Rank rank, from_worker::Fail failure) {
   context_.stirred = true;
 }
 
+// It shows at no exact place, so all shortages since one save count as one.
+void PodMember::note_shortage(input::ShortOfMemory shortage) {
+  for (const auto& [seat, seat_workers] : workers_by_seat_) {
+    const Rank rank = context_.seating.ranks(seat).first;
+    if (!is_running(rank)) continue;
+    from_worker::Fail error{std::move(shortage.message)};
+    if (!triage_.can_seats_move()) return pass_on(rank, std::move(error));
+    const Save& base = orders_.standing.base;
+    return triage_.note_error(rank, std::move(error), "was short of memory", base.position, base);
+  }
+}
+
 void PodMember::note_end(const input::WorkerEnded& ended) {
   if (SeatWorkers* suspended = suspended_workers_of(ended.rank)) suspended->stop();
-  if (!is_running(ended.rank) || failure_) return;
+  if (!is_running(ended.rank) || failure_ || triage_.has_an_error()) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
   if (position && ended.has_lapsed) {
@@ -498,6 +515,7 @@ void PodMember::report() {
                   [&](const Holding& held) { return ordinal(held.save) > ordinal(standing.base); });
   }
   standing.has_changed_files = term_->had_changed_files;
+  standing.has_an_error = triage_.has_an_error() && !context_.was_sick;
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
   standing.has_files =

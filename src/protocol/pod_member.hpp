@@ -30,6 +30,7 @@ class PodMember {
   void note_new_view(Pod pod);
   void receive(Letter letter);
   void take(Rank rank, FromWorker message);
+  void note_shortage(input::ShortOfMemory shortage);
   void note_end(const input::WorkerEnded& ended);
   void note_change(const input::FileChanged& change);
   void note_spilled(const input::Spilled& spilled);
@@ -141,7 +142,7 @@ class PodMember {
   std::map<Seat, SeatWorkers> workers_by_seat_;
   Causes causes_{context_, pod_, observations_, workers_by_seat_};
   Triage triage_{context_, pod_,
-                 [this](Rank rank, const std::string& what) { hold(rank, {what}); }};
+                 [this](Rank rank, from_worker::Fail failure) { hold(rank, std::move(failure)); }};
   HangWatch hang_watch_{
       context_, triage_, {workers_by_seat_, reads_, read_server_, causes_, pod_summaries_}};
   SeatLease seat_lease_{context_};

@@ -14,7 +14,13 @@ void load_saved_pages(Worker& worker) {
 }
 
 void report_obstacle(Worker& worker, std::string_view message) {
-  dynamic_cast<worker::Worker&>(worker).report(message, true);
+  dynamic_cast<worker::Worker&>(worker).report(
+      {.message = std::string(message), .awaits_mending = true});
+}
+
+void report_error(Worker& worker, std::string_view message) {
+  dynamic_cast<worker::Worker&>(worker).report(
+      {.message = std::string(message), .may_be_local = true});
 }
 
 std::optional<std::vector<std::byte>> next_observed(Worker& worker) {

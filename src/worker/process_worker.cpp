@@ -65,7 +65,7 @@ class ProcessWorker : private Connection, public Worker {
 
  private:
   [[noreturn]] static void on_terminate() {
-    current_->report(describe_uncaught());
+    core::report_error(*current_, describe_uncaught());
     std::fflush(nullptr);
     std::_Exit(1);
   }

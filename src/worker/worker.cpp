@@ -32,21 +32,23 @@ Worker::Worker(Port& port)
       reader_(agent_, boundaries_),
       supersteps_(agent_, catalog_, boundaries_, loops_) {}
 
-void Worker::report(std::string_view message, bool awaits_mending) {
+void Worker::report(from_worker::Fail failure) {
   if (std::exchange(status_, Status::kFailed) == Status::kFailed) return;
-  if (supersteps_.has_refused_child()) message = FileGuard::kChildRefused;  // the cause of the rest
-  failure_ = fmt::format("rank {}, {}: {}", rank(), loops_.describe(), message);
-  agent_.send(from_worker::Fail{failure_, awaits_mending});
+  if (supersteps_.has_refused_child())  // the cause of the rest
+    failure = {std::string(FileGuard::kChildRefused), failure.awaits_mending};
+  failure_ = fmt::format("rank {}, {}: {}", rank(), loops_.describe(), failure.message);
+  failure.message = failure_;
+  agent_.send(std::move(failure));
 }
 
 void Worker::fail(std::string_view message) {
-  report(message);
+  report({std::string(message)});
   throw UsageError(failure_);
 }
 
 void Worker::refuse(std::string_view message) {
   if (std::exchange(status_, Status::kFailed) != Status::kFailed)
-    agent_.send(from_worker::Fail{failure_ = message});
+    agent_.send(from_worker::Fail{.message = failure_ = message, .may_be_local = true});
   throw UsageError(failure_);
 }
 
@@ -397,7 +399,7 @@ Bytes Worker::observe_privately(StepId step, const core::Observation& look, std:
     } catch (...) {
       thrown = std::current_exception();
     }
-    report(fmt::format("the function given to observe() threw: {}", what));
+    core::report_error(*this, fmt::format("the function given to observe() threw: {}", what));
     std::rethrow_exception(thrown);
   };
   const auto known = journalled(step, source_of_value(ValueKind::kObserved, 0, size), [&] {

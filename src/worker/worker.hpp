@@ -16,7 +16,7 @@ class Worker : public core::Worker {
   explicit Worker(Port& port);
 
   // Tells the agent, with the rank and superstep, unless it has already been told of a failure.
-  void report(std::string_view message, bool awaits_mending = false);
+  void report(from_worker::Fail failure);
 
   int rank() const override { return static_cast<int>(agent_.rank()); }
   std::span<const std::uint32_t> shape() const override { return agent_.shape().sizes; }

@@ -8,6 +8,7 @@
 #include "zarr/files.hpp"
 #include "zarr/grid.hpp"
 #include "zarr/packing.hpp"
+#include "zarr/progress.hpp"
 
 namespace polder::zarr {
 namespace {
@@ -170,7 +171,7 @@ void read(Job& job, core::ArrayId array, const std::string& dtype, const fs::pat
     try {
       Reader(worker.info(array), worker.bounds(array), dtype, path, options).read_tile(view);
     } catch (const std::exception& error) {
-      step.fail(fmt::format("cannot read Zarr array '{}': {}", path.string(), error.what()));
+      give_up(step, fmt::format("cannot read Zarr array '{}': {}", path.string(), error.what()));
     }
   }
 }

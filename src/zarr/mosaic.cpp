@@ -204,7 +204,7 @@ void Drafts::publish(const Describe& describe) const {
       }
       if (step.number() == kShow) retire(drafts, first_draft);
     } catch (const std::runtime_error& error) {
-      step.fail(cannot_write(mosaic_.folder_, error));
+      give_up(step, cannot_write(mosaic_.folder_, error));
     }
     if (step.number() == kShow) step.set(waiting_, {});
     // As a collective, this also makes the boundary wait for everybody.

@@ -32,6 +32,11 @@ std::string cannot_write(const fs::path& folder, const std::exception& error) {
   return fmt::format("cannot write Zarr array '{}': {}", folder.string(), error.what());
 }
 
+void give_up(const Step& step, const std::string& message) {
+  core::report_error(step.untyped(), message);
+  step.fail(message);
+}
+
 Progress::Progress(Series series, Index write, int member)
     : series_(std::move(series)),
       mark_(folder() / (series_.kind == Series::kDrafts ? ".progress-of-drafts" : ".progress")),
@@ -89,6 +94,16 @@ void Progress::require_earlier_writes(bool has_begun) const {
   require_earlier_frames(found);
   if (has_begun || (series_.kind != Series::kWholeArrays && write_ > 0))
     require_own_history(found, place_ + (has_begun ? 1 : 0));
+}
+
+void Progress::require_shared_folder() const {
+  if (series_.kind != Series::kDrafts || fs::exists(mark_) || is_carried_off() ||
+      does_without_lost_files())
+    return;
+  throw std::runtime_error(fmt::format(
+      "the files that this job has written are gone. All workers must share this folder. Put them "
+      "back to resume, or empty that folder and create '{}' to go on without them",
+      (folder() / kWaiverFile).string()));
 }
 
 void Progress::require_own_history(const Mark& found, Index places) const {

@@ -31,6 +31,9 @@ struct Series {
 
 std::string cannot_write(const std::filesystem::path& folder, const std::exception& error);
 
+// For an error of the file system, which another machine may not have.
+[[noreturn]] void give_up(const Step& step, const std::string& message);
+
 // Where one member changes a store, on behalf of one write.
 class Progress {
  public:
@@ -49,6 +52,9 @@ class Progress {
 
   // The first member calls this in each superstep of a write, since a run may start in any.
   void require_earlier_writes(bool has_begun) const;
+  // The others call this before they write. Or one that has lost its mount would fill the folder
+  // beneath, and a sound machine would find the files missing.
+  void require_shared_folder() const;
   bool does_without_lost_files() const;  // by the user's leave
 
   // The first member calls this a superstep before any other member changes a file. Unless this

@@ -138,6 +138,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       if (step.number() == kWithdraw) {
         if (leads) progress.begin([&] { phases.check(writer); });
       } else if (step.number() == kWrite) {
+        if (!leads) progress.require_shared_folder();
         phases.write_tile(step, writer);
       } else if (step.number() == kJoin) {
         writer.join_pieces();
@@ -151,7 +152,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
         progress.tidy();
       }
     } catch (const std::runtime_error& error) {
-      step.fail(cannot_write(folder, error));
+      give_up(step, cannot_write(folder, error));
     }
     // A collective makes the boundary wait for everybody, even if all arrays are closed.
     step.max(written, step.number() == kPublish ? earlier + 1 : earlier);

@@ -25,11 +25,11 @@ class Agents:
     def _address(self, host):
         return f"{self._network}.{host + 1}"
 
-    def start(self, hosts):
+    def start(self, hosts, **how):
         for host in hosts:
             options = f"{self._options} --name h{host} --address {self._address(host)}"
             directory = self._folder / f"h{host}"
-            self.up[host] = self._start_job(options, *self._command, directory=directory)
+            self.up[host] = self._start_job(options, *self._command, directory=directory, **how)
             self.all.append(self.up[host])
 
     def signal(self, host, number):

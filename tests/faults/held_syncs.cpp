@@ -1,6 +1,9 @@
 // Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists. A
 // relative name is looked for beside the save file. HELD_REMOVALS_WHILE does the same to its
 // removal. HELD_SYNCS_OF names other files than saves, by a part of their path.
+// With ON_NFS, each path that contains its value seems to be on a file server.
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -36,5 +39,12 @@ extern "C" int remove(const char* path) {
       marker != nullptr && std::string(path).find("/saves/job-") != std::string::npos;
   while (is_held && ::access(marker, F_OK) == 0) ::usleep(10'000);
   return ::unlink(path) == 0 ? 0 : errno == EISDIR ? ::rmdir(path) : -1;
+}
+extern "C" int statfs(const char* path, struct statfs* system) noexcept {
+  const int result = static_cast<int>(::syscall(SYS_statfs, path, system));
+  const char* part = std::getenv("ON_NFS");
+  if (result == 0 && part != nullptr && std::string(path).find(part) != std::string::npos)
+    system->f_type = NFS_SUPER_MAGIC;
+  return result;
 }
 // NOLINTEND

@@ -41,6 +41,10 @@ class SickMachine : public testing::Test {
     triage_.note_death({.rank = Rank{4}, .killed = is_killed}, after_round(round), base_);
     return judge();
   }
+  std::string err(std::uint64_t round) {
+    triage_.note_error(Rank{4}, {"no such file"}, "met an error", after_round(round), base_);
+    return judge();
+  }
   void follow(Symptom symptom, std::uint64_t place, const std::vector<int>& witnesses = {9},
               PodView view = view_of({3, 4, 5})) {
     Casualty& casualty = view.casualties.emplace_back(Casualty{symptom, place});
@@ -53,8 +57,8 @@ class SickMachine : public testing::Test {
 
   Save base_;
   Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(4), Time{}, heap()};
-  Triage triage_{context_, Pod{1}, [this](Rank, const std::string& what) {
-                   context_.conclude(Outcome::kFailed, what);
+  Triage triage_{context_, Pod{1}, [this](Rank, const from_worker::Fail& failure) {
+                   context_.conclude_failed(failure);
                  }};
 };
 
@@ -70,6 +74,30 @@ TEST_F(SickMachine, FailsTheJobIfTwoOthersDiedAtTheSamePlace) {
   follow(Symptom::kDeath, 7, {8, 9});
   EXPECT_EQ(die(7), "");
   EXPECT_EQ(context_.verdict.value().outcome, Outcome::kFailed);
+}
+
+TEST_F(SickMachine, GivesUpItsSeatForAnErrorThatNoOtherMeets) {
+  EXPECT_EQ(err(7), "");
+  context_.now += 2s;
+  EXPECT_EQ(judge(), "m3 m5 m5");
+  EXPECT_EQ(context_.sickness, "no such file");
+  EXPECT_FALSE(context_.verdict);
+}
+
+TEST_F(SickMachine, KeepsItsSeatAndFailsTheJobIfItsPodSharesTheError) {
+  EXPECT_EQ(err(7), "");
+  triage_.note_error_is_shared();
+  EXPECT_EQ(judge(), "");
+  EXPECT_EQ(context_.verdict.value().reason, "no such file");
+  EXPECT_EQ(context_.sickness, "");
+}
+
+TEST_F(SickMachine, FailsTheJobWithItsErrorIfTwoOthersEndedThere) {
+  follow(Symptom::kDeath, 7, {9});
+  EXPECT_EQ(err(7), "m3 m5 m5");
+  follow(Symptom::kDeath, 7, {8, 9});
+  EXPECT_EQ(err(7), "");
+  EXPECT_EQ(context_.verdict.value().reason, "no such file");
 }
 
 TEST_F(SickMachine, LeavesTheVerdictToAThirdMachine) {

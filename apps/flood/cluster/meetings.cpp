@@ -67,11 +67,12 @@ void Meetings::look(const Step& step, double now) {
       has_looked_ = true;
       const Updates::News news = next_news(now);
       refusals = news.refusals;
+      // Nothing is observed then, so the next machine looks for itself.
+      if (news.rows.empty() && updates_.taken().empty() && !refusals.empty())
+        step.refuse(refusals.front());
       return news.rows;
     });
-    if (rows.empty() && updates_.taken().empty()) {
-      step.refuse(refusals.empty() ? "a live file was refused. Run again" : refusals.front());
-    }
+    if (rows.empty() && updates_.taken().empty()) step.refuse("a live file was refused. Run again");
     tell(refusals);
     due = step.observe([&] {
       return Due{tables_pace_.is_due() || !rows.empty(), rasters_pace_.is_due()};

@@ -57,7 +57,7 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
                      [this](const std::string& hint) {
                        if (hints_.size() < kMaxHints) hints_.insert(hint);
                      }),
-           posted_to(loop, [this](const std::string& why) { fail(why); }),
+           posted_to(loop, std::bind_front(&Gate::fail, this)),
            posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); }),
            posted_to(loop,
                      [this](const NamedEntry& entry) {
@@ -127,14 +127,21 @@ void Gate::pass(Input from_workers) {
       saved->state[kOwnFiles] = std::move(files);
   }
   // A worker that has found an argument changed may fail for that reason, and cannot name it.
-  const bool is_failure = said<from_worker::Fail>(from_workers) != nullptr;
+  auto* const failure = said<from_worker::Fail>(from_workers);
+  const bool is_failure = failure != nullptr;
+  if (is_failure && failure_ && failure->may_be_local) *failure = *failure_;
   if (is_failure && (failure_ || !server_.has_arguments_to_check()))
     return on_input_(std::move(from_workers));
   const bool needs_audit = is_failure || is_lasting(from_workers);
   if (held_.empty() && !needs_audit && server_.is_settled())
-    return on_input_(std::move(from_workers));
+    return pass_on(std::move(from_workers));
   held_.push_back({std::move(from_workers), needs_audit});
   release();
+}
+
+void Gate::pass_on(Input from_workers) {
+  has_passed_on_a_round_ |= said<from_worker::Send>(from_workers) != nullptr;
+  on_input_(std::move(from_workers));
 }
 
 // No printed line, Zarr write, save or finish may rest on a file that has been edited, or whose
@@ -182,17 +189,18 @@ void Gate::release() {
     if (auto* saved = said<from_worker::Saved>(next.input); saved && next.audit > 0) {
       saved->state[space_id(SpaceKind::kInputs)] = saved_;
     }
-    on_input_(std::move(next.input));
+    pass_on(std::move(next.input));
   }
   if (!held_.empty()) asio::post(server_loop_, [this] { server_.hurry(); });
 }
 
-// The driver fails a running worker with it, but those whose failure is held have ended.
-void Gate::fail(const std::string& why) {
-  failure_ = why;
+// The driver fails a running worker with it, but those whose failure is held have ended. Another
+// machine may try only if no other pod can have had a value that rests on the wrong version.
+void Gate::fail(const std::string& why, bool is_missing) {
+  failure_ = {.message = why, .may_be_local = is_missing || !has_passed_on_a_round_};
   for (Held& held : held_) {
     if (auto* failure = said<from_worker::Fail>(held.input)) {
-      *failure = {why};
+      *failure = *failure_;
       return on_input_(held.input);
     }
   }

@@ -42,7 +42,7 @@ class Gate {
     return std::max(log_->standstill(now), server_.order().disk_standstill(now));
   }
 
-  const std::optional<std::string>& failure() const { return failure_; }
+  const std::optional<from_worker::Fail>& failure() const { return failure_; }
   const std::set<std::string>& hints() const { return hints_; }
 
  private:
@@ -54,10 +54,11 @@ class Gate {
 
   Store store();
   void prepare(to_worker::Start& start);
+  void pass_on(Input from_workers);
   bool is_lasting(Input& from_workers) const;
   void audit();
   void release();
-  void fail(const std::string& why);
+  void fail(const std::string& why, bool is_missing);
 
   asio::io_context& loop_;
   const Shape& shape_;
@@ -72,7 +73,8 @@ class Gate {
   std::uint64_t audits_done_ = 0;
   Chain saved_;  // as of the last audit
   std::map<Rank, std::shared_ptr<changes::SavedFilesQueue>> own_files_;
-  std::optional<std::string> failure_;
+  std::optional<from_worker::Fail> failure_;
+  bool has_passed_on_a_round_ = false;
   std::set<std::string> hints_;
   bool has_finished_ = false;
 

@@ -22,7 +22,8 @@ class Server {
   struct Handlers {
     std::function<void()> settled;
     std::function<void(std::string)> hint;
-    std::function<void(std::string)> failed;   // then it never settles or answers again
+    // Then it never settles or answers again.
+    std::function<void(std::string, bool is_missing)> failed;
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
     std::function<void(NamedEntry)> accepted;
     std::function<void(std::string)> disk_failed;

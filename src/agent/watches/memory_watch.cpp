@@ -17,16 +17,16 @@ constexpr std::uint64_t kCopiesOfANewcomer = 2;
 
 }  // namespace
 
-void MemoryWatch::tend(Time now) {
+std::optional<input::ShortOfMemory> MemoryWatch::tend(Time now) {
   if (now >= trim_due_) {
     arena_.trim();
     trim_due_ = now + kTrimGap;
   }
-  if (!reporter_.memory_is_short()) return;
-  workers_.fail(fmt::format(
+  if (!reporter_.memory_is_short()) return std::nullopt;
+  return input::ShortOfMemory{fmt::format(
       "{} is out of memory, with {} in saves and logs. Use more machines, a smaller problem, or "
       "a lower --log-budget",
-      name_, format_bytes(arena_.bytes_in_use())));
+      name_, format_bytes(arena_.bytes_in_use()))};
 }
 
 std::optional<std::uint64_t> MemoryWatch::weigh(const Machine& machine, Time now) {

@@ -13,8 +13,8 @@ class MemoryWatch {
   MemoryWatch(Arena& arena, Workers& workers, const Reporter& reporter, std::string machine_name)
       : arena_(arena), workers_(workers), reporter_(reporter), name_(std::move(machine_name)) {}
 
-  // In each turn. It fails the workers if the machine is out of memory.
-  void tend(Time now);
+  // In each turn.
+  std::optional<input::ShortOfMemory> tend(Time now);
   // The same, once there is a run. Returns what a seat needs, if that is more than the job knows.
   std::optional<std::uint64_t> weigh(const Machine& machine, Time now);
 

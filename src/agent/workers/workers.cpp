@@ -247,9 +247,9 @@ void Workers::force_rollback(Rank rank) {
   on_input_(input::WorkerEnded{rank, false, true, "was killed to force a rollback"});
 }
 
-void Workers::fail(std::string message) {
+void Workers::fail(from_worker::Fail failure) {
   if (running_.empty()) return;
-  on_input_(input::WorkerSaid{running_.begin()->first, from_worker::Fail{std::move(message)}});
+  on_input_(input::WorkerSaid{running_.begin()->first, std::move(failure)});
 }
 
 void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {

@@ -44,7 +44,7 @@ class Workers {
   void follow(const Status& status, Time now);  // likewise
 
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
-  void fail(std::string message);
+  void fail(from_worker::Fail failure);
 
   bool is_launching() const;
   std::uint64_t memory_bytes() const;  // of their own

@@ -59,13 +59,13 @@ bool MemberReports::do_all_wait() const {
   return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.waits; });
 }
 
-std::vector<Member> MemberReports::draining_members() const {
-  std::vector<Member> draining;
+std::vector<Member> MemberReports::members_that_say(bool Report::Standing::*word) const {
+  std::vector<Member> found;
   for (const Member& machine : machines_) {
     const auto report = reports_.find(machine.id);
-    if (report != reports_.end() && report->second.standing.draining) draining.push_back(machine);
+    if (report != reports_.end() && report->second.standing.*word) found.push_back(machine);
   }
-  return draining;
+  return found;
 }
 
 }  // namespace polder

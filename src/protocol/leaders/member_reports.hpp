@@ -32,7 +32,10 @@ class MemberReports {
   bool agree_on_placement() const;
   Burden burden() const;
   bool do_all_wait() const;
-  std::vector<Member> draining_members() const;
+  std::vector<Member> draining_members() const {
+    return members_that_say(&Report::Standing::draining);
+  }
+  std::vector<Member> members_that_say(bool Report::Standing::*word) const;  // the seated ones
 
  private:
   Context& context_;

@@ -233,6 +233,8 @@ void PodLeader::follow_recovery(bool sees_a_fault) {
     return member_reports_.all([&](const Report& report) { return report.standing.*word; });
   };
   orders_.all_running = all_say(&Report::Standing::running);
+  const auto erring = member_reports_.members_that_say(&Report::Standing::has_an_error);
+  orders_.shares_an_error = count_domains(erring) >= kDomains || erring.size() == machines_.size();
   // A stranded pod lets its former members go all the same, as they come back as spares.
   orders_.dismissed = context_.settings.protect && all_say(&Report::Standing::has_handed_on) &&
                       arbiter_.is_repaired();

@@ -144,7 +144,8 @@ std::vector<PodView> seat_machines(const Settings& settings,
   // There a machine keeps the envoys that it joined through, and their links are awake.
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     const std::optional<std::size_t> number = volunteer.host_number;
-    return number && !volunteer.standby && volunteers.size() >= settings.machines &&
+    return number && !volunteer.standby && !volunteer.exclusion &&
+           volunteers.size() >= settings.machines &&
            try_seat(volunteer.member, *number % views.size(), *number / views.size(), true);
   });
   for (const bool choosy : {true, false}) {

@@ -324,7 +324,8 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
   if (patient && willing < settings.machines) return KeepWaiting{};
   std::ranges::sort(volunteers, {}, [](const Volunteer& volunteer) {
     const Member& member = volunteer.member;
-    return std::tuple(volunteer.standby, member.domain.size(), member.domain, member.name);
+    return std::tuple(volunteer.standby, volunteer.exclusion.has_value(), member.domain.size(),
+                      member.domain, member.name);
   });
   if (auto obstacle = refuse_unequal(volunteers)) return *obstacle;
 

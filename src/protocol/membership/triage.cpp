@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestSearch = 3s;
 
+// As a rule, machines meet a mistake in the job's input within this time of each other.
+constexpr Duration kWaitForOtherErrors = 2s;
+
 // So many in a short time condemn a machine. A user may well kill a worker once or twice.
 std::size_t strikes_for(Symptom death) { return death == Symptom::kDeath ? 2 : 3; }
 
@@ -34,9 +37,12 @@ std::string describe(Rank rank, const Position& last_round, std::string_view fat
 }  // namespace
 
 void Triage::enter_view() {
-  finding_.reset();
-  searching_ = {};
   const PodView& view = context_.roster->view(pod_);
+  if (has_an_error() && view.fault.ends_with(finding_.value().what))
+    context_.emit(effect::Note{"error", finding_.value().error.value().message, pod_});
+  finding_.reset();
+  searching_ = erring_ = {};
+  is_error_shared_ = false;
   if (includes(view.seats, context_.self.id)) context_.sickness.clear();
   if (view.leaving == context_.self && !view.swap.reason.empty())
     context_.sickness = view.swap.reason;
@@ -52,18 +58,37 @@ void Triage::note_death(const input::WorkerEnded& ended, const Position& positio
       describe(ended.rank, position,
                ended.success ? "left early: it exited before the job's last boundary" : ended.how);
   if (symptom == Symptom::kDeath && (ended.success || !context_.settings.protect))
-    return fail_(ended.rank, what);
+    return fail_(ended.rank, {what});
   if (!context_.settings.protect)
     return context_.conclude(Outcome::kHalted, what + ", and protection is off");
 
-  if (deaths_since_base_.first != ordinal(base)) deaths_since_base_ = {ordinal(base), 0};
-  deaths_since_base_.second += symptom == Symptom::kDeath;
+  if (symptom == Symptom::kDeath) count_death(base);
   // Those at one place count however long it takes to get there.
   const std::uint64_t place = place_of(position);
   const std::size_t here = casualty_so_far(symptom, place).times[context_.self.address] + 1;
   const std::size_t strikes = std::max(here, strike(deaths_[symptom], context_.now));
   finding_ = {symptom, place, what, strikes >= strikes_for(symptom) || context_.was_sick,
               ended.rank};
+}
+
+void Triage::note_error(Rank rank, from_worker::Fail error, const std::string& summary,
+                        const Position& position, const Save& base) {
+  if (finding_) return;
+  count_death(base);
+  finding_ = {Symptom::kDeath, place_of(position), describe(rank, position, summary), true, rank,
+              std::move(error)};
+  context_.stirred = true;
+}
+
+void Triage::count_death(const Save& base) {
+  if (deaths_since_base_.first != ordinal(base)) deaths_since_base_ = {ordinal(base), 0};
+  ++deaths_since_base_.second;
+}
+
+// A mistake that all machines meet then ends the job with no rollback, and with no other message.
+bool Triage::awaits_others() {
+  return has_an_error() && erring_.held(context_.now, true) < kWaitForOtherErrors &&
+         casualty_so_far(Symptom::kDeath, finding_.value().place).times.empty();
 }
 
 void Triage::note_hang(Rank rank, const Position& position, Duration length) {
@@ -81,9 +106,14 @@ Casualty Triage::casualty_so_far(Symptom symptom, std::uint64_t place) const {
 }
 
 std::optional<Change> Triage::judge(ViewChanger& view_changer) {
+  if (has_an_error() && is_error_shared_) {
+    give_up();
+    return std::nullopt;
+  }
+  if (awaits_others()) return std::nullopt;
   if (!finding_)
     finding_ = {Symptom::kBadDisk, index(context_.decisions.job_save), context_.disk_failure};
-  const auto& [symptom, place, what, condemns, rank] = *finding_;
+  const auto& [symptom, place, what, condemns, rank, error] = *finding_;
   Casualty casualty = casualty_so_far(symptom, place);
   const std::uint32_t times = ++casualty.times[context_.self.address];
   // A relapse says nothing of the job, and neither does a stray kill.
@@ -97,7 +127,7 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
       (condemns || accuses_the_job) && !decides ? can_be_spared(view_changer) : false;
   if (!moves) return std::nullopt;
   if (*moves) {
-    context_.sickness = what;
+    context_.sickness = error ? error->message : what;
     return Change{.drained = context_.self,
                   .casualty = std::move(casualty),
                   .fault = fmt::format("{} is sick: {}", context_.self.name, what)};
@@ -115,9 +145,7 @@ std::optional<Change> Triage::judge(ViewChanger& view_changer) {
 }
 
 std::optional<bool> Triage::can_be_spared(ViewChanger& view_changer) {
-  if (context_.settings.lone || !context_.settings.protect ||
-      has_one_domain(context_.roster->view(pod_)))
-    return false;
+  if (!can_seats_move() || has_one_domain(context_.roster->view(pod_))) return false;
   if (view_changer.domains_after({.drained = context_.self}) >= context_.copies_needed())
     return true;
   view_changer.scout(kHeartbeat);
@@ -127,8 +155,8 @@ std::optional<bool> Triage::can_be_spared(ViewChanger& view_changer) {
 }
 
 void Triage::give_up() {
-  const auto& [symptom, place, what, condemns, rank] = finding_.value();
-  if (symptom == Symptom::kDeath) return fail_(rank, what);
+  const auto& [symptom, place, what, condemns, rank, error] = finding_.value();
+  if (symptom == Symptom::kDeath) return fail_(rank, error.value_or(from_worker::Fail{what}));
   context_.sickness = what;
   if (symptom != Symptom::kKill) return context_.conclude(Outcome::kHalted, what);
   std::uint32_t kills = 1;

@@ -10,14 +10,22 @@ namespace polder {
 // Each machine judges itself.
 class Triage {
  public:
-  // `fail` is told of a death that is the program's fault, perhaps again and again.
-  using Fail = std::function<void(Rank, const std::string& what)>;
+  // `fail` is told of a death or an error that is the program's fault, perhaps again and again.
+  using Fail = std::function<void(Rank, from_worker::Fail)>;
 
   Triage(Context& context, Pod pod, Fail fail)
       : context_(context), pod_(pod), fail_(std::move(fail)) {}
 
   void enter_view();
   void note_death(const input::WorkerEnded& ended, const Position& position, const Save& base);
+  bool can_seats_move() const { return context_.settings.protect && !context_.settings.lone; }
+  // `summary` is all that people are shown of it at once, since it may yet turn out the job's.
+  void note_error(Rank rank, from_worker::Fail error, const std::string& summary,
+                  const Position& position, const Save& base);
+  // So nothing more that its workers say or do counts.
+  bool has_an_error() const { return finding_ && finding_->error; }
+  // As in the leader's orders: the error is the job's own, and no seat need move to show that.
+  void note_error_is_shared() { is_error_shared_ = true; }
   void note_hang(Rank rank, const Position& position, Duration length);
   // A worker was ended as hung there, so the superstep may now take as long as it likes.
   bool is_second_try(const Position& position) const;
@@ -33,9 +41,12 @@ class Triage {
     std::uint64_t place = 0;
     std::string what;
     bool condemns = true;  // this machine
-    Rank rank{};           // that has died or hung
+    Rank rank{};           // that has died, hung or met the error
+    std::optional<from_worker::Fail> error;
   };
 
+  void count_death(const Save& base);
+  bool awaits_others();
   Casualty casualty_so_far(Symptom symptom, std::uint64_t place) const;
   std::optional<bool> can_be_spared(ViewChanger& view_changer);
   void give_up();
@@ -47,6 +58,8 @@ class Triage {
   std::map<Symptom, std::vector<Time>> deaths_;
   std::pair<std::uint64_t, std::uint32_t> deaths_since_base_;  // after its ordinal
   ConditionTimer searching_;
+  ConditionTimer erring_;
+  bool is_error_shared_ = false;
 };
 
 }  // namespace polder

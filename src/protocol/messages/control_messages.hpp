@@ -158,10 +158,11 @@ struct Report {
     bool has_files = false;     // of the job saves that there were when this view began, or newer
     bool is_suspended = false;  // some seat's workers are
     bool has_changed_files = false;  // its workers had since the base, when this view began
+    bool has_an_error = false;       // that speaks against the job, as in Triage
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base, copied,
-                  committed, is_newcomer, has_files, is_suspended, has_changed_files)
+                  committed, is_newcomer, has_files, is_suspended, has_changed_files, has_an_error)
   };
 
   Standing standing;
@@ -267,13 +268,14 @@ struct Orders {
     bool is_protected = false;  // as in the summary
     // A line that has long been on this pod's disks and waits for another's. It leaves memory.
     Superstep shelved{};
+    bool shares_an_error = false;  // so many have met one that it is the job's
 
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, start, base, stock, copied, save_at, torn, detach, relief_at, park_at,
                   all_running, copies_whole, dismissed, any_log_full, released, is_protected,
-                  shelved, has_survivors)
+                  shelved, has_survivors, shares_an_error)
   };
 
   // Rounds of one level.

@@ -175,3 +175,20 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [`--collect`: a result is an entry in a manifest](results-by-position.md)
 - [Units and zones are accepted only where they are understood](units-that-are-understood.md)
 - [What `polder check` compares, and when it gives up](what-check-compares.md)
+
+## One rule for each kind of loss
+
+- [Of two machines that cannot reach each other, one gives way](broken-links.md)
+- [A drill of written files](file-drill.md)
+- [A culvert is a channel that carries waves](flood-culverts-as-channels.md)
+- [Reading resampled rasters in fixed windows](flood-fixed-windows.md)
+- [Seams and holes in the terrain](flood-gaps-in-the-terrain.md)
+- [What a refused update leaves behind](flood-refused-updates.md)
+- [One rule for weirs between banks, and one for breaches in dikes](flood-weirs-and-breaches.md)
+- [A change is foreign unless the job was seen to make it](foreign-changes.md)
+- [All pods go back where one pod's replay cannot be shown to be exact](going-back.md)
+- [A lease fences a machine that was evicted](leases.md)
+- [Results that outlive rank 0's disk](losing-the-editors-disk.md)
+- [A rank's own files are part of its state](own-files.md)
+- [What no restart can go on with is refused in a calm run](refusing-in-calm-runs.md)
+- [When most disks stand still together, nobody is to blame](stalls-of-shared-storage.md)

@@ -259,7 +259,7 @@ FAILS_ON_REQUEST = """
             os.rename("hold", "held")
             while not os.path.exists("fail"):
                 time.sleep(0.01)
-            raise OSError("the file server is out of reach")
+            job.fail("the file server is out of reach")
         if job.rank == 0:
             step.print(step.number)
 """

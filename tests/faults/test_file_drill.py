@@ -45,7 +45,7 @@ class SharedDisk:
         self.command = command or self.command
         where = {"directory": self.work / "job", "prefix": self.prefix, "env": PYTHON_ENV}
         self.job = self.start_job([*self.options, *self.saves], *self.command, **where)
-        self.injured_views = {}
+        self.injured_views, self.injured_run = {}, 0
 
     def runs(self):
         return [event for event in self.job.events() if event["kind"] == "plan"]
@@ -59,12 +59,14 @@ class SharedDisk:
         def is_ready(now):
             start = self.runs()[-1]["superstep"] if self.runs() else None
             is_of_this_run = (now["resumed_from"] or 0) == start and self.are_alive(now["machines"])
-            views = self.injured_views.items()
+            # A crash may take all pods back, and the next run counts its views anew.
+            views = self.injured_views.items() if len(self.runs()) == self.injured_run else ()
             return is_of_this_run and all(now["pods"][pod]["view"] > view for pod, view in views)
 
         status = injuries.wait_until_protected(self.job, also=is_ready)
         found = [m for m in status["machines"] if {w["rank"] for w in m["workers"]} & set(ranks)]
         self.injured_views = {m["pod"]: status["pods"][m["pod"]]["view"] for m in found}
+        self.injured_run = len(self.runs())
         return found
 
     def kill_worker(self, rank):

@@ -28,7 +28,7 @@ A barrel must start with a head, or it drinks from both ends of a lake at rest. 
 | Let each end give no more than the other has taken | Behind a flap the barrel could never drain back, and would gain water with each tide |
 | **A wave is real water on a cushion that has a head, but no volume** | Only the real part can leave, and the cushion shrinks by the rest. It never grows, so all that it ever withholds is bounded. The least `in_pipes` of the 60 is 0 |
 
-Only the last was built. It costs storage: what the cushion loses as the flow starts, real water makes up. The box of 300 m holds 315 m³ in steady flow, for 123 in the prototype and 273 before, and its barrel has 1,800.
+Only the last was built. It costs storage: what the cushion loses as the flow starts, real water makes up. The box of 300 m holds 320 m³ in steady flow, for 123 in the prototype and 273 before, and its barrel has 1,800.
 Above its roof a barrel still stores its plan area times the rise. A narrower slot would need waves that are faster than a cell in each step.
 
 It also made the migration nearly free. A signal of an earlier release has the total that has entered, which is just the real part of a wave. Such an end takes its cushion from the two levels, as a new one does, and its flow from the old fields.

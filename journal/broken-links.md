@@ -44,8 +44,9 @@ It now draws a partial cut within the promise, for four cut-off times, and then 
 | waits for an evicted machine are forgotten | 7 of 1,500 | the pod started from a newer save that only the loser had, and could not send |
 | | 3 of 1,500 | the poll for observed values had its own time limit, and raised no suspicion |
 | the loser reports no save beyond its base, and doubts are added | 1 of 2,000 | the loser went on offering its publications |
+| it offers none | 1 of about 4,000 ordinary schedules | it had the newest log of observed values, and was chosen to send it |
 
-A machine that has given way now hands out only what it is asked for.
+A machine that has given way now hands out only the saves that it is asked for, and is otherwise like one that has crashed.
 
 ## Cost
 

@@ -466,7 +466,7 @@ void PodMember::think() {
   if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.chase();
   reads_.chase();
-  observations_.think();
+  if (!has_given_way()) observations_.think();
   causes_.think();
   context_.decisions.observes = context_.decisions.observes || context_.post.observes();
   if (failure_ && (context_.decisions.printed >= failure_->round ||

@@ -33,9 +33,13 @@ def test_the_later_store_stands_when_a_host_is_lost(lab, start_job, host_letters
     )
     wait_until(lambda: job.stderr.count("waits on") >= 6, "the last superstep")
     job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
-    lab.power_off(job.stderr.split("rank 3 waits on ")[-1][0])
+    lost, printer = (job.stderr.split(f"rank {rank} waits on ")[-1][0] for rank in (3, 0))
+    lab.power_off(lost)
     wait_until(lambda: job.stderr.count("rank 3 waits") > 1, "the second arrival")
     (lab.shared / "go").touch()
     result = job.finish()
-    assert (result.status, result.stdout) == (0, "0\n1\n2\n"), result.stderr
+    lines = result.stdout.splitlines()
+    if lost == printer:  # whose last lines may repeat
+        lines = list(dict.fromkeys(lines))
+    assert (result.status, lines) == (0, ["0", "1", "2"]), result.stderr
     assert WENT_BACK in result.stderr and (lab.shared / "table").read_text() == "1"

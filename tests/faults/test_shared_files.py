@@ -468,7 +468,7 @@ PWRITE = "os.pwrite(table, b'%d' % step.number, 0)"
     ids=["open", "large", "replaced", "mapped", "stream"]
     + ["large-mapped", "held-later", "mapped-later", "opened-later"],
 )
-def test_the_later_edit_in_place_stands(folder, opening, edit, size):
+def test_the_later_edit_in_place_stands(folder, request, opening, edit, size):
     with (folder.path / "out/table").open("w") as table:
         table.truncate(size)
     body = f"""
@@ -484,6 +484,8 @@ def test_the_later_edit_in_place_stands(folder, opening, edit, size):
     folder.crash(awaits_rollback=False)
     folder.open("go")
     assert folder.finish()["table"].rstrip("\0") == "1"
+    if request.node.callspec.id in ("open", "large", "replaced"):
+        assert not folder.causes_of_going_back()
 
 
 def test_an_append_to_a_log_that_was_emptied_is_not_repeated(folder):

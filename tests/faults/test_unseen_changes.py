@@ -91,6 +91,13 @@ def test_a_store_through_an_open_mapping_is_noticed(model, in_memory, place, bod
 MAPPED = "import numpy\nbig = numpy.memmap('big', mode='r')\nrate = lambda: int(chr(big[0]))"
 
 
+def expect_to_go_back_and_miss_the_input(model):
+    result = model.job.finish()
+    assert (result.status, result.stdout) == (1, ""), result.stderr
+    assert "big has a new time stamp" in result.stderr
+    assert "No such file or directory: 'big'" in result.stderr
+
+
 @pytest.mark.parametrize("body", [HELD_OPEN, MAPPED], ids=["held open", "mapped"])
 @pytest.mark.parametrize("stored", ["", "1", "2"])
 def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
@@ -98,7 +105,11 @@ def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
     model.start(body, "big")
     with (model.folder / "big").rename(model.folder / "moved big").open("r+") as file:
         file.write(stored)
-    expect_no_mixed_result(model) if stored else model.expect_first_version()
+    if stored == "1":
+        expect_to_go_back_and_miss_the_input(model)
+        (model.folder / "moved big").rename(model.folder / "big")
+        model.run()
+    expect_no_mixed_result(model) if stored == "2" else model.expect_first_version()
 
 
 def test_a_moved_input_may_be_deleted_while_it_is_read_again(model):
@@ -121,8 +132,8 @@ for number in os.listdir('/proc/self/fd'):
 
 @pytest.mark.parametrize(
     "body, stored",
-    [(MAPPED, ""), (MAPPED, "2"), (ONLY_MAPPED, "2")],
-    ids=["same", "edited", "edited and only mapped"],
+    [(MAPPED, ""), (MAPPED, "1"), (MAPPED, "2"), (ONLY_MAPPED, "2")],
+    ids=["unwritten", "same", "edited", "edited and only mapped"],
 )
 def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored):
     model.write("big", "1" * LARGE)
@@ -130,7 +141,11 @@ def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored
     with (model.folder / "big").open("r+") as file:
         (model.folder / "big").unlink()
         file.write(stored)
-    expect_no_mixed_result(model) if stored else model.expect_first_version()
+    if stored == "1":
+        expect_to_go_back_and_miss_the_input(model)
+        model.write("big", "1" * LARGE)
+        model.run()
+    expect_no_mixed_result(model) if stored == "2" else model.expect_first_version()
 
 
 @pytest.mark.parametrize("stored", [b"1", b"2"])

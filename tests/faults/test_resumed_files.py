@@ -131,8 +131,7 @@ def test_a_table_of_one_rank_needs_no_notes(site, options):
     assert site.rows() == ROWS
 
 
-@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
-def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options):  # noqa: F811
+def resume_several_hosts_without_notes(site, reserve_ports, act, options):  # noqa: F811
     ports, key = [reserve_ports() for _ in range(6)], site.path / "key"
     run(program("polder"), "keygen", key)
     fleet = f"--machines 6 --key {key} --join " + ",".join(f"localhost:{at}" for at in ports[:3])
@@ -140,7 +139,7 @@ def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options)
     def start(more):
         return [site.start(more, f"{fleet} --port {at} --domain d{at}", f"at{at}") for at in ports]
 
-    (site.path / "program.py").write_text(PROGRAM.format(act=TABLE))
+    (site.path / "program.py").write_text(PROGRAM.format(act=act))
     hosts = start("")
     wait_until(lambda: len([*site.path.glob("at-*")]) == 6, "the gate")
     for host in hosts:
@@ -151,8 +150,30 @@ def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options)
         host.kill()
     (site.path / "go").touch()
     shutil.rmtree(*site.out.glob(".polder-changes-*"))
-    assert [host.finish().status for host in start(options)] == [0] * 6
+    return [host.finish() for host in start(options)]
+
+
+@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
+def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options):  # noqa: F811
+    results = resume_several_hosts_without_notes(site, reserve_ports, TABLE, options)
+    assert [result.status for result in results] == [0] * 6
     assert site.rows() == ROWS
+
+
+UNNOTICED = pytest.mark.xfail(strict=True, reason="several hosts do not miss their deleted notes")
+RETRIED = pytest.mark.xfail(
+    strict=True, reason="the refusal passes for a sick machine, and the retry removes the frames"
+)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [pytest.param("", marks=UNNOTICED), pytest.param("--accept-changed-program", marks=RETRIED)],
+)
+def test_several_hosts_remove_no_frame_without_notes(site, reserve_ports, options):  # noqa: F811
+    results = resume_several_hosts_without_notes(site, reserve_ports, FRAMES, options)
+    assert [site.rows(f"frame-{n}") for n in range(1, 7)] == [[row] for row in ROWS[2:8]]
+    assert any(one.status == 1 and "no note of what it holds" in one.stderr for one in results)
 
 
 def test_a_file_that_is_moved_away_needs_no_notes(site):

@@ -65,6 +65,40 @@ def test_each_remedy_has_each_row_once_after_a_crash(folder, body):  # noqa: F81
     assert sorted(rows) == [f"{step}-{rank}" for step in range(8) for rank in range(6)]
 
 
+@pytest.mark.xfail(strict=True, reason="an append counts only once its file is closed")
+def test_a_row_is_there_once_after_a_crash_between_its_write_and_its_close(folder):  # noqa: F811
+    body = f"""
+        for step in job.supersteps(4):
+            with open("log", "a", 1) as _log:
+                _log.write({ROW})
+                (step.number, job.rank) == (2, 3) and gate("close")
+    """
+    folder.start(body)
+    folder.await_gate("close", ranks=1)
+    folder.crash(rank=3)
+    folder.open("close")
+    rows = folder.finish()["log"].split()
+    assert sorted(rows) == [f"{step}-{rank}" for step in range(4) for rank in range(6)]
+
+
+@pytest.mark.xfail(strict=True, reason="a restart cuts back a log that it never opens again")
+def test_a_log_that_is_named_by_a_process_id_keeps_its_last_rows(folder):  # noqa: F811
+    body = """
+        _log = job.rank == 3 and open(f"log-{os.getpid()}", "w", 1)
+        for step in job.supersteps(8):
+            _log and print(step.number, "of", os.getpid(), file=_log)
+            step.number == 7 and gate("go")
+    """
+    job = folder.start(body, save_every=5)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 5)
+    [written] = [log.read_text() for log in folder.path.glob("out/log-*")]
+    folder.crash(rank=3)
+    folder.open("go")
+    rows = "".join(filter(None, folder.finish().values())).splitlines()
+    assert {*written.splitlines()} <= {*rows}  # in the log or in a copy beside it
+
+
 TURNS = """
     import os
     _held = []

@@ -100,26 +100,29 @@ def test_a_culvert_passes_its_formula_at_any_angle(lab, case, oblique):
     check([small("error", error / (abs(truth) or 1), 0.01 * bool(truth)), conserved(out)])
 
 
-@pytest.mark.parametrize("cells, cell", [(3, 10), (12, 2), (50, 1)])
-def test_a_wide_culvert_fills_a_pit_of_one_cell_without_swinging(lab, cells, cell):
+PITS = pytest.mark.parametrize("cells, cell", [(3, 10), (12, 2), (50, 1)])
+
+
+def fill_a_pit(lab, cells, cell, lake, duration):
     grid = Grid(10 + cells, 10, cell)
     bed = np.where(grid.x < 10 * cell, 0, 9.0)
     bed[5, -1] = 0
-    pit, times = [grid.x[5, -1], grid.y[5, -1]], np.arange(0, 3001, 10)
-    # The pit rightly follows its lake's seiche, which a kink would make larger.
-    lake = Series(times, 1 - np.cos(np.pi * np.minimum(times / 1500, 1)))
-    out = lab.run(
+    pit = [grid.x[5, -1], grid.y[5, -1]]
+    return lab.run(
         grid,
         terrain=bed,
         manning=0.03,
-        duration=3000,
+        duration=duration,
         gauge_every=10,
         level=[{"edge": "west", "level": lake}],
         culvert=[{"from": [9.5 * cell, pit[1]], "to": pit, "width": 4, "height": 2}],
         gauge=[dict(name="pit", x=pit[0], y=pit[1]), dict(name="lake", x=9.5 * cell, y=pit[1])],
     )
+
+
+def check_the_pit(out, final_level):
     levels = out.gauge("pit").values
-    swing = np.abs(levels - out.gauge("lake").values)[-50:].max()
+    swing = np.abs(levels - final_level)[-50:].max()
     check(
         [
             small("overshoot", max(levels.max() - 2, 0), 0.1),
@@ -127,6 +130,21 @@ def test_a_wide_culvert_fills_a_pit_of_one_cell_without_swinging(lab, cells, cel
             conserved(out),
         ]
     )
+
+
+@PITS
+def test_a_wide_culvert_fills_a_pit_of_one_cell_without_swinging(lab, cells, cell):
+    times = np.arange(0, 3001, 10)
+    # The pit rightly follows its lake's seiche, which a kink would make larger.
+    lake = Series(times, 1 - np.cos(np.pi * np.minimum(times / 1500, 1)))
+    out = fill_a_pit(lab, cells, cell, lake, 3000)
+    check_the_pit(out, out.gauge("lake").values)
+
+
+@PITS
+def test_a_wide_culvert_lets_a_pit_come_to_rest_after_a_kink(lab, cells, cell):
+    out = fill_a_pit(lab, cells, cell, Series([0, 1500, 6000], [0, 2, 2]), 6000)
+    check_the_pit(out, 2)
 
 
 def two_basins(lab, **pump):

@@ -164,7 +164,7 @@ bool Faults::slow_links(Agent& victim) {
 
 bool Faults::stall_storage() {
   if (!world_.settings.protect || !is_all_well() || world_.clock.now() < calm_from_) return false;
-  calm_from_ = world_.clock.now() + 34s;
+  calm_from_ = storage_stalls_until_ = world_.clock.now() + 34s;
   for (Host& host : world_.hosts) host.disk.hung_until = calm_from_ + world_.random.up_to(2s);
   return true;
 }
@@ -447,6 +447,7 @@ void Faults::rescue() {
 void Faults::boot_spare(Host& host, Duration delay) {
   world_.clock.after(delay, [this, &host, run = run_] {
     if (run != run_ || host.agent || ledger_.is_over() || world_.living().empty()) return;
+    host.disk.hung_until = std::max(host.disk.hung_until, storage_stalls_until_);
     world_.boot(host, false, true);
   });
 }

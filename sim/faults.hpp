@@ -68,8 +68,9 @@ class Faults : public Observer {
   std::set<Ailment> ailments_;  // in this run. None stands for a disk that fails
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
-  bool all_return_ = false;  // as spares, since a pod may be left on one machine
-  Time calm_from_;           // two pauses or cuts in a row would make one that is longer
+  bool all_return_ = false;    // as spares, since a pod may be left on one machine
+  Time storage_stalls_until_;  // also for the hosts that come meanwhile
+  Time calm_from_;             // two pauses or cuts in a row would make one that is longer
 };
 
 }  // namespace polder::sim

@@ -161,14 +161,11 @@ def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options)
 
 
 UNNOTICED = pytest.mark.xfail(strict=True, reason="several hosts do not miss their deleted notes")
-RETRIED = pytest.mark.xfail(
-    strict=True, reason="the refusal passes for a sick machine, and the retry removes the frames"
-)
 
 
 @pytest.mark.parametrize(
     "options",
-    [pytest.param("", marks=UNNOTICED), pytest.param("--accept-changed-program", marks=RETRIED)],
+    [pytest.param("", marks=UNNOTICED), "--accept-changed-program"],
 )
 def test_several_hosts_remove_no_frame_without_notes(site, reserve_ports, options):  # noqa: F811
     results = resume_several_hosts_without_notes(site, reserve_ports, FRAMES, options)

@@ -196,8 +196,11 @@ void Gate::release() {
 
 // The driver fails a running worker with it, but those whose failure is held have ended. Another
 // machine may try only if no other pod can have had a value that rests on the wrong version.
-void Gate::fail(const std::string& why, bool is_missing) {
-  failure_ = {.message = why, .may_be_local = is_missing || !has_passed_on_a_round_};
+void Gate::fail(const std::string& why, Server::Cause cause) {
+  using enum Server::Cause;
+  failure_ = {
+      .message = why,
+      .may_be_local = cause == kMissingFile || (cause == kOtherVersion && !has_passed_on_a_round_)};
   for (Held& held : held_) {
     if (auto* failure = said<from_worker::Fail>(held.input)) {
       *failure = *failure_;

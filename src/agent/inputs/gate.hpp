@@ -58,7 +58,7 @@ class Gate {
   bool is_lasting(Input& from_workers) const;
   void audit();
   void release();
-  void fail(const std::string& why, bool is_missing);
+  void fail(const std::string& why, Server::Cause cause);
 
   asio::io_context& loop_;
   const Shape& shape_;

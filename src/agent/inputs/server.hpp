@@ -19,11 +19,14 @@ namespace polder::inputs {
 
 class Server {
  public:
+  // Whether another machine might fare better.
+  enum class Cause : std::uint8_t { kRefusal, kOtherVersion, kMissingFile };
+
   struct Handlers {
     std::function<void()> settled;
     std::function<void(std::string)> hint;
     // Then it never settles or answers again.
-    std::function<void(std::string, bool is_missing)> failed;
+    std::function<void(std::string, Cause)> failed;
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
     std::function<void(NamedEntry)> accepted;
     std::function<void(std::string)> disk_failed;

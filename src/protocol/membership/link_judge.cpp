@@ -69,6 +69,7 @@ bool LinkJudge::is_bridged(const Case& trial) const {
 // A peer that no witness reaches is left to the rules for silence.
 bool LinkJudge::has_lapsed(const Case& trial) const {
   if (!trial.is_own) return !is_bridged(trial);
+  if (context_.post.waits().has_flow(Contact(trial.peer))) return true;  // it is only slow
   return !seated(trial.peer.id) || !seated(context_.self.id) ||
          context_.now - trial.renewed > kWordLapses ||
          (!is_bridged(trial) &&
@@ -112,7 +113,7 @@ void LinkJudge::sound(const Contact& machine) {
       sounded_.try_emplace(machine.id, Sounded{context_.now, context_.now});
   Sounded& sounded = entry->second;
   // Its echo may be queued behind a save.
-  if (context_.post.waits().has_inflow(machine.address)) sounded.unechoed_since = context_.now;
+  if (context_.post.waits().has_flow(machine)) sounded.unechoed_since = context_.now;
   if (!is_new && context_.now - sounded.asked < kSoundingGap) return;
   sounded.asked = context_.now;
   context_.post.send(machine, LinkWord{Sounding{false, std::string(kSoundingBytes, '\0')}},

@@ -43,6 +43,15 @@ void Waits::repeat(const Endpoint& peer, const Wait& wait) {
 
 void Waits::note_inflow(const std::string& address) { inflows_[address] = now_; }
 
+void Waits::note_outflow(MachineId peer) {
+  outflows_[peer] = now_;
+  forget(peer);
+}
+
+bool Waits::has_flow(const Endpoint& peer) const {
+  return has_inflow(peer.address) || outflows_.contains(peer.id);
+}
+
 void Waits::forget(MachineId peer) {
   const auto first = waits_.lower_bound({peer, {}});
   waits_.erase(first, std::find_if(first, waits_.end(),
@@ -56,6 +65,7 @@ bool Waits::has_inflow(const std::string& address) const {
 
 std::vector<Waits::Stall> Waits::stalls(Duration cut_off) {
   std::erase_if(inflows_, [&](const auto& entry) { return now_ - entry.second >= kInflowLapses; });
+  std::erase_if(outflows_, [&](const auto& entry) { return now_ - entry.second >= kInflowLapses; });
   std::erase_if(waits_, [&](const auto& entry) {
     const Repeats& repeats = entry.second;
     return now_ - repeats.last > std::max(kLeastLapse, cut_off / 4) ||

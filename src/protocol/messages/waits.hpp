@@ -62,7 +62,8 @@ class Waits {
   // Bytes of large frames are getting through. Anything else may be queued behind them, so that is
   // progress for every wait on the link.
   void note_inflow(const std::string& address);
-  void note_outflow(MachineId peer) { forget(peer); }
+  void note_outflow(MachineId peer);
+  bool has_flow(const Endpoint& peer) const;  // either way
   bool has_inflow(const std::string& address) const;
 
   // The waits that have been repeated for a while without progress.
@@ -80,6 +81,7 @@ class Waits {
   const Time& now_;
   std::map<std::pair<MachineId, Wait>, Repeats> waits_;
   std::map<MachineId, Time> doubts_;
+  std::map<MachineId, Time> outflows_;
   std::unordered_map<std::string, Time> inflows_;  // by address
 };
 

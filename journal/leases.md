@@ -47,6 +47,8 @@ A program that will lack the preloaded library takes the lease as it starts, and
 
 Testing this showed a second hole. A rollback killed the worker but not its children, and one that was writing went on beside the successor. The fence now ends those. Our first version did so at its next look, which came too late.
 
+A command of an MPI program's `system()` is never wired, nor is anything that it starts. It runs once and to its end, and a replay waits for its status. At first it was wired, and the fuse cut it short when a halt ended the agent.
+
 ## What no lease can do
 
 | case | why |

@@ -1,6 +1,7 @@
 #include "agent/changes/fence.hpp"
 
 #include <algorithm>
+#include <fstream>
 
 #include "agent/changes/holders.hpp"
 #include "agent/changes/worker_changes.hpp"
@@ -29,6 +30,12 @@ bool holds_a_file(pid_t process) {
     return !one.first.starts_with("/dev/") && !one.first.ends_with(" (deleted)") &&
            one.first.starts_with('/');
   });
+}
+
+bool is_minder(pid_t process) {
+  std::string name;
+  std::getline(std::ifstream("/proc/" + std::to_string(process) + "/comm"), name);
+  return name == kMinderName;
 }
 
 }  // namespace
@@ -69,6 +76,7 @@ bool Fence::hold(pid_t process) {
   std::vector line{process};
   if (!holders_.contains(process)) {
     while (line.back() > 1 && line.back() != ::getpid()) line.push_back(parent_of(line.back()));
+    if (std::ranges::any_of(line, is_minder)) return true;
     line.resize(line.back() == ::getpid() ? std::max<std::size_t>(line.size() - 1, 1) : 1);
   }
   return std::ranges::all_of(line, [&](pid_t one) {
@@ -105,7 +113,8 @@ void Fence::look_at_holders() {
   lock.unlock();  // /proc may be slow, and renewals must not wait for it
   bool is_changing = Time::clock::now() < last_change_ + kTimeToChange;
   for (const auto& [process, holder] : holders) {
-    const std::vector<pid_t> children = children_of(process);
+    std::vector<pid_t> children = children_of(process);
+    std::erase_if(children, is_minder);
     const bool has_ended = parent_of(process) == 0;
     is_changing =
         is_changing || (has_unheard_child_ && process != holder.worker) || holds_a_file(process);

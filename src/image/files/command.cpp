@@ -16,6 +16,7 @@
 #include "image/files/obstacle.hpp"
 #include "os/files/files.hpp"
 #include "os/ipc/write_notice.hpp"
+#include "os/process/fuse.hpp"
 #include "polder/error.hpp"
 #include "polder/pages.hpp"
 
@@ -194,6 +195,7 @@ std::optional<long> run_command(const Change& command, const std::string& ticket
 }
 
 int mind_command(const std::string& ticket, const std::string& folder, const std::string& line) {
+  ::prctl(PR_SET_NAME, kMinderName);
   if (checked(::fork(), "fork") != 0) return 0;
   ::setsid();
   Descriptor answer(kAnswerDescriptor);

@@ -19,6 +19,11 @@ namespace polder {
 using BootTime = std::chrono::nanoseconds;
 BootTime boot_time();
 
+// The name of the process that minds a command of an MPI program, and is the ancestor of all that
+// this starts. None of them may be wired: a command runs once and to its end, and a replay waits
+// for it.
+inline constexpr const char* kMinderName = "polder-minder";
+
 // It also blows when the thread that made it ends. Failures throw std::runtime_error.
 class Fuse {
  public:

@@ -192,3 +192,4 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A rank's own files are part of its state](own-files.md)
 - [What no restart can go on with is refused in a calm run](refusing-in-calm-runs.md)
 - [When most disks stand still together, nobody is to blame](stalls-of-shared-storage.md)
+- [Where the rules for files, forecasts and bad machines stand](after-the-five-rules.md)

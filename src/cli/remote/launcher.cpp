@@ -406,6 +406,9 @@ Ending RemoteRun::run() {
       if (sight.is_interrupted && (sight.is_hidden || is_hidden(job)) && !have_most_ended())
         return remote::out_of_reach(job.job_save);
       note_earlier_finish(job);
+      // The agents of a refused run halt only because they have just been killed.
+      const bool has_halted = job.ending && job.ending->outcome == Outcome::kHalted;
+      if (found->outcome == Outcome::kRefused && !has_started_ && has_halted) return *found;
       return check_results(job.ending.value_or(*found), job);
     }
     if (is_stopping_) {

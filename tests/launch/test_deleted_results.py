@@ -100,17 +100,6 @@ def test_a_removal_by_a_tool_that_is_not_heard_can_be_waived(lab, launch):
     finish(start_writing(lab, launch, "subprocess.run(['rm', 'results/table'], env={})", True))
 
 
-def test_a_copy_outlives_an_unheard_change_on_its_host(lab, launch):
-    job = start_writing(lab, launch)
-    signal_relay(lab, "a", "CONT")
-    job.wait_for_superstep(2)
-    wait_until((lab.work / "results/table").exists, "the copy")
-    (lab.disk("a") / "results/table").write_text("")
-    go_on(lab)
-    assert "results/table has changed on its host" in job.finish().stderr
-    assert (lab.work / "results/.polder-replaced-1-table").read_text() == "a's"
-
-
 def test_a_result_that_has_arrived_may_be_deleted_on_its_host(lab, launch):
     job = start_writing(lab, launch)
     signal_relay(lab, "a", "CONT")

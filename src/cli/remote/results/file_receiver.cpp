@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "agent/results/block_reader.hpp"
 #include "cli/remote/results/marks.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
@@ -91,17 +90,8 @@ bool yield_to_rival(NameSlot& slot, const fs::path& draft) {
   return true;
 }
 
-// A worker was heard to write the copy, and nobody to change it. It may have been a tool of the
-// job, but also a mistake on that host, which must not cost the only good copy.
-bool is_spoiled_unheard(const NameSlot& slot, const Version& version, const fs::path& draft) {
-  const Version* const last = slot.history.winner();
-  return last && last->folder == version.folder && last->digest == slot.file &&
-         !last->place.is_open_ended && version.place.is_open_ended &&
-         results::digest_of_start(draft, slot.stamp.size) != slot.file;
-}
-
 // Returns the digest of the file if that is dropped.
-std::optional<Digest> make_room(NameSlot& slot, bool is_spoiled) {
+std::optional<Digest> make_room(NameSlot& slot) {
   const Finding finding = slot.history.judge(slot.file);
   if (finding == Finding::kRival) {
     const auto rival = std::ranges::find(slot.history.leaders, *slot.file, &Version::digest);
@@ -112,11 +102,6 @@ std::optional<Digest> make_room(NameSlot& slot, bool is_spoiled) {
                                slot.path.string(),
                                keep_aside(slot.path, slot.path, "replaced").string()));
     return std::nullopt;
-  } else if (is_spoiled) {
-    terminal().say(
-        fmt::format("{} has changed on its host, and no worker was heard to open it. What was "
-                    "there is kept as {}",
-                    slot.path.string(), keep_aside(slot.path, slot.path, "replaced").string()));
   }
   return slot.file;
 }
@@ -283,14 +268,13 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
   manifest.change(part.name, [&](NameSlot& slot) {
     manifest.adopt_unheard(slot, version);
     const bool is_wanted = manifest.with(slot.history, version).wants(version, slot.file);
-    const bool is_spoiled = !part.is_open && is_spoiled_unheard(slot, version, draft_);
     manifest.add(slot, version);
     if (slot.history.lacks_rival(version, slot.file)) {
       std::ranges::find(slot.history.leaders, version.digest, &Version::digest)->kept_as =
           keep_aside(draft_, slot.path, "raced").filename();
     }
     if (!is_wanted || yield_to_rival(slot, draft_)) return;
-    const std::optional<Digest> dropped = make_room(slot, is_spoiled);
+    const std::optional<Digest> dropped = make_room(slot);
     if (slot.file != version.digest) {
       remove_stale_previews(folder_, part.name, manifest);
       slot.history.installed = results::seal_of(stamp, version.digest);

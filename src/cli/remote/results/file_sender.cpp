@@ -8,7 +8,6 @@
 #include "agent/results/block_reader.hpp"
 #include "agent/results/books.hpp"
 #include "cli/remote/results/marks.hpp"
-#include "os/files/writers.hpp"
 
 namespace polder::remote {
 namespace {
@@ -168,8 +167,7 @@ bool FileSender::try_to_send(const Offer::Item& item) {
                 .name = item.name,
                 .modified = first->modified,
                 .modes = modes_on_the_way(order_.collect, item.name),
-                .links = links_on_the_way(order_.collect, item.name),
-                .is_open = is_open_for_writing(path)};
+                .links = links_on_the_way(order_.collect, item.name)};
   for (BlockReader reader(path, first->size); !part.completes; part.offset += part.bytes.size()) {
     part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
     const FileStamp now = stamp_of(path).value_or(FileStamp());

@@ -39,8 +39,7 @@ struct FilePart {
   FileTime modified;                         // for the copy to show. It decides nothing
   std::vector<std::uint32_t> modes;          // of the collected folder, and for each part of `name`
   std::map<std::string, std::string> links;  // among the folders in `name`: where each leads
-  bool is_open = false;                      // for writing, on its host
-  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links, is_open)
+  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links)
 };
 
 // From the relay, once all the files before them have a receipt.

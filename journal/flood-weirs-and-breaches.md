@@ -31,7 +31,26 @@ A strip holds an unbroken chain of cells only if it is |cos| + |sin| cells wide.
 | **Give the channel the cells along one straight way, and wall in those that lay outside** | No water can leave, since each such cell is closed but for the chain |
 
 Eleven ways are tried, and the one that takes the fewest cells wins, so a channel that had a chain mostly keeps it. None may take the cell of a gauge, an inflow or a pipe's end. Those are placed first, by the drawn lines, so a saved job's nodes stay where they were.
-The refusal that is left is a requirement, which only a new run checks. A way is straight, so a narrow channel that bends can still be closed beyond the bend.
+The refusal that is left is a requirement, which only a new run checks.
+
+### Channels with no gate, and bends
+
+A way is straight and needs a gate. So of 30 drawn canals from a sea to a lake, 3 to 40 m wide on cells of 25 m, 20 left the lake dry with no message. So did 11 of 16 with a gate before a bend.
+
+| option | verdict |
+|---|---|
+| Dig a chain of cells along every narrow channel | A ditch of 5 m would carry the water of 25 m: another wrong answer. Only a gate has a length that makes up for that |
+| Refuse all levees that are under 1.4 cells apart | It refuses both edges of a crown, every sharp fork, jetties, and canals that have a chain |
+| Refuse where two stairs share a corner | The same, but for the canals |
+| **Refuse if the drawing joins what the cells do not** | One rule for canals, bends, gates, breaches and inflows |
+
+Points midway between close walls stand for a channel, and are linked to each other and to the centres near them. Each link has the level of the highest ground or crest in its way, with gates open and breaches made.
+The water then rises in two graphs: the cells within three of those points, and the same with the links. A run is refused once the second has joined more bodies that matter, by 0.3 m. Those hold open ground, a site or a boundary.
+The lone cells between a crown's edges do not matter, nor does a channel with a way beside it.
+
+The first form refused 11 of 16 canals whose gates had dug them open. A cell that such a channel has taken was still linked to the polder by its centre. It now has no link.
+The test's oracle labels the cells between whose centres no line is drawn. A canal must be refused just if that parts the sea from the lake.
+One worker does this at the start. 100 km of double lines on cells of 25 m add 1.2 s with a point every 20 m, and 5 s with one every 2 m. Single lines add 0.2 s.
 
 ## Breaches
 

@@ -35,6 +35,23 @@ bool is_within(const CellFace& face, const Window& grid) {
   return (face.both_cells() & grid) == face.both_cells();
 }
 
+CellFace face_between(const Window& one, const Window& other) {
+  const Window both = one | other;
+  return {both.top, both.left, one.left == other.left};
+}
+
+// A stair parts the centres just so.
+std::vector<Window> cells_along(const Segment& way) {
+  std::vector<Window> cells{cell_under(way[0])};
+  walk_stair(
+      {way[0].row - 0.5, way[0].column - 0.5}, {way[1].row - 0.5, way[1].column - 0.5},
+      [&](const CellFace& face, double) {
+        const Index step = face.is_reversed == face.is_south ? 1 : -1;
+        cells.push_back(cells.back().shifted(face.is_south ? 0 : step, face.is_south ? step : 0));
+      });
+  return cells;
+}
+
 std::vector<Crest> crests_along(const Segment& line, double first_height, double last_height,
                                 double datum, const Window& grid) {
   const double down = line[1].row - line[0].row;

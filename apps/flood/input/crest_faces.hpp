@@ -10,6 +10,11 @@ namespace flood {
 
 bool is_within(const CellFace& face, const Window& grid);
 
+CellFace face_between(const Window& one, const Window& other);
+
+// The cells that a segment passes, in their order. Each shares a face with the next.
+std::vector<Window> cells_along(const Segment& way);
+
 // A stair's faces share the segment's whole length: each has the part between its two corners, and
 // the outermost have what lies beyond those. A segment that has no face gives one crest with none.
 std::vector<Crest> crests_along(const Segment& line, double first_height, double last_height,

@@ -5,6 +5,7 @@
 
 #include "core/stairs.hpp"
 #include "input/crest_faces.hpp"
+#include "input/levee_drawing.hpp"
 #include "input/levee_sides.hpp"
 #include "input/terrain_dikes.hpp"
 
@@ -12,7 +13,6 @@ namespace flood {
 namespace {
 
 constexpr double kLongestChannel = 500;  // cells on each side
-constexpr double kWidestChannel = 1.5;   // cells
 constexpr double kOffTheLine = 1e-3;     // cells
 
 GridPoint moved(const GridPoint& point, const GridPoint& way, double times) {
@@ -34,11 +34,6 @@ GridPoint direction_through(const Mouth& mouth) {
   return direction_of({GridPoint(), sum});
 }
 
-CellFace face_between(const Window& one, const Window& other) {
-  const Window both = one | other;
-  return {both.top, both.left, one.left == other.left};
-}
-
 // Whether a flow to the east or south through the face goes to the line's left.
 bool leads_left(const CellFace& face, const Segment& line) {
   const Segment way = way_through(face);
@@ -57,17 +52,6 @@ bool is_dike(const Segment& drawn, const Segment& mouth, const GridPoint& point)
 
 bool lies_on(const Crest& crest, const CellFace& face) {
   return crest.face.both_cells() == face.both_cells();
-}
-
-// The cells that a segment passes, in their order. A stair parts the centres just so.
-std::vector<Window> cells_along(const Segment& way) {
-  std::vector<Window> cells{cell_under(way[0])};
-  walk_stair(
-      moved(way[0], {1, 1}, -0.5), moved(way[1], {1, 1}, -0.5), [&](const CellFace& face, double) {
-        const Index step = face.is_reversed == face.is_south ? 1 : -1;
-        cells.push_back(cells.back().shifted(face.is_south ? 0 : step, face.is_south ? step : 0));
-      });
-  return cells;
 }
 
 }  // namespace
@@ -234,13 +218,17 @@ void NarrowChannels::open_up(const Channel& channel, std::vector<Levee>& levees)
   levees[channel.levee].crests.push_back(sill);
 }
 
-void NarrowChannels::dig(std::vector<Levee>& levees) const {
+std::vector<Window> NarrowChannels::dig(std::vector<Levee>& levees) const {
+  std::vector<Window> taken;
   for (const Channel& channel : planned_) {
     for (const Step& step : channel.steps) {
-      if (step.wall) go_round(channel, step, levees[*step.wall].crests);
+      if (!step.wall) continue;
+      go_round(channel, step, levees[*step.wall].crests);
+      taken.push_back(step.cell);
     }
   }
   for (const Channel& channel : planned_) open_up(channel, levees);
+  return taken;
 }
 
 }  // namespace flood

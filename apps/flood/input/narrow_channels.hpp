@@ -38,8 +38,8 @@ class NarrowChannels {
   // Whether it has found one. One of its faces will then have all of the mouth's length.
   bool plan(const Mouth& mouth);
 
-  // Ends the life of all pointers to crests.
-  void dig(std::vector<Levee>& levees) const;
+  // Ends the life of all pointers to crests. Returns the cells that it has taken from behind walls.
+  std::vector<Window> dig(std::vector<Levee>& levees) const;
 
  private:
   struct Step {

@@ -10,27 +10,6 @@
 namespace flood {
 namespace {
 
-// In m. Ends that are so near are meant to meet.
-double widest_miss(double cell_size) { return std::clamp(cell_size / 4, 0.1, 1.0); }
-
-// The last segments of the lines that no other goes on from. Each runs towards its end. They come
-// in the order of those ends' rows.
-std::vector<Segment> free_ends(const Problem& problem) {
-  std::map<std::pair<double, double>, std::vector<Segment>> at_point;
-  for (const Levee& levee : problem.levees) {
-    for (const auto& [from, to] : levee.drawn) {
-      if (length_of({from, to}) == 0) continue;
-      at_point[{to.row, to.column}].push_back({from, to});
-      at_point[{from.row, from.column}].push_back({to, from});
-    }
-  }
-  std::vector<Segment> ends;
-  for (const auto& [point, segments] : at_point) {
-    if (segments.size() == 1) ends.push_back(segments[0]);
-  }
-  return ends;
-}
-
 // One points at the other's end, which does not point away.
 bool face_each_other(const Segment& one, const Segment& other) {
   const Segment gap{one[1], other[1]};
@@ -69,6 +48,24 @@ std::vector<Crest> crests_in(const Segment& gap, const CrestsByCorner& levees, c
 }
 
 }  // namespace
+
+double widest_miss(double cell_size) { return std::clamp(cell_size / 4, 0.1, 1.0); }
+
+std::vector<Segment> free_ends(const Problem& problem) {
+  std::map<std::pair<double, double>, std::vector<Segment>> at_point;
+  for (const Levee& levee : problem.levees) {
+    for (const auto& [from, to] : levee.drawn) {
+      if (length_of({from, to}) == 0) continue;
+      at_point[{to.row, to.column}].push_back({from, to});
+      at_point[{from.row, from.column}].push_back({to, from});
+    }
+  }
+  std::vector<Segment> ends;
+  for (const auto& [point, segments] : at_point) {
+    if (segments.size() == 1) ends.push_back(segments[0]);
+  }
+  return ends;
+}
 
 std::vector<Crest> openings_between_levees(const Problem& problem) {
   const std::vector<Segment> ends = free_ends(problem);

@@ -53,6 +53,7 @@ void line_up(Level& level, const Section& section);
 struct Site {
   std::string place;  // in the scenario
   std::vector<Window> cells;
+  std::optional<GridPoint> point;  // for which its one cell stands
 };
 Requirement sites_on_ground(std::vector<Site> sites, const Terrain& terrain);
 

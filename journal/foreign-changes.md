@@ -72,6 +72,27 @@ The time of change was considered as evidence, since a restore comes after the c
 
 The same excuse hid a file that was *removed* between two runs. No bug had been listed for that, and it is mended with the other.
 
+## Results on a host
+
+Under `--collect`, a result that somebody emptied on its host replaced the good copy, with status 0. The excuse was "a static tool might have".
+
+| option | why not |
+|---|---|
+| the launcher keeps the old copy whenever an unheard version replaces a heard one | It was built, and taken out. A worker's own write looks unheard until its notice comes, so a file that is rewritten in each superstep left dozens of copies. And the status stayed 0 |
+| decide once the notices up to the look have come | A tool that runs for a minute is published only after it. Any deadline takes that for damage |
+| only `publish` excuses a tool | A static tool that edits a worker's file in the same superstep is common, and the manual allowed it |
+| any tool that has run excuses all later changes | That was the excuse for deletions. One `env -i true` would end all checks |
+| **hold the change back, and decide only at the end** | chosen |
+
+The host marks the entry as changed, and keeps the good digest. Such an entry is offered but never copied over the name. Any later notice ends the doubt, as does a replay's version from another host.
+What is still in doubt in the last round is fetched beside the good copy, and fails the job. No timeout has a part in that, and nothing is left to clear up.
+
+A change needs no notice while the job has *custody*: a lease shows a writer, or an unheard tool was started and its worker has passed no boundary since. The library tells of that start, and the file's stamp must lie in between.
+The lease is asked at each seal too, or damage in the 2 s before the first update would pass. A file that is rewritten in each superstep is ahead of its notices at every look, and would never be sent. So every second such look sends it, and the doubt passes to the next update.
+
+What still passes: damage to a file in custody, or to one that the job then opens without emptying it; on NFS, where a lease tells nothing; to a file with a second hard link, whose writes are heard under the other name; in a run without `--collect`.
+So does damage between an update and its sending, if the host then dies before the next update. A shared disk hides all of these too.
+
 ## What remains
 
 | case | why |

@@ -19,8 +19,7 @@ So it was once the job had started a tool that is not heard, or if the host's ag
 The earlier note said that the open file needs the agent to hold every result open. That was a wrong guess: it is enough to know that the file was open, and to call it lost.
 
 **What stays.**
-- A file that is changed unheard on its host replaces the good copy, since static tools may write results. Keeping that copy beside it was tried and taken out.
-  A worker's own write also looks unheard until its notice comes, so a file that is rewritten in every superstep left dozens of needless copies.
+- A file that is changed, and not deleted, has [a rule of its own](../foreign-changes.md#results-on-a-host).
 - A file that nobody was heard to write is not missed. A static program's temporary files would otherwise fail its job whenever an update happened to list one.
 - The last writes of an agent that dies in a run without `--collect` are not judged, since each temporary file that existed at its last post would count as lost.
 - On NFS a lease tells nothing, so an open file counts as closed there.

@@ -23,7 +23,8 @@ void update_manifest(std::string_view bytes) {
   Batch heard;
   if (const auto notice = fuzz::next<Notice>(input)) heard.add(collected / "a", *notice);
   while (const auto batch = fuzz::next<Batch>(input)) heard.add(*batch);
-  ManifestUpdate update(collected, manifest, heard, [&] { return heard; });
+  ManifestUpdate update(
+      collected, manifest, heard, [&] { return heard; }, Handover(), [] { return ClockLead(); });
   if (manifest.run % 2 == 1) update.begin_launch(manifest.foreign);
   update.enter(list_results({.folder = collected}));
 }

@@ -148,7 +148,10 @@ void Drafts::begin_stretch() {
     const std::string path = shadows_.path_of(name);
     const bool is_held = has_writer(path);
     const std::uint64_t size = size_on_disk(path);
-    if (size > end && stamp_of(name)) append_bytes(path, end, size, name);
+    if (size > end && stamp_of(name)) {
+      append_bytes(path, end, size, name);
+      hooks_.tell(name);
+    }
     if (is_held && shadows_.current(name) == nullptr) passed_on_[name] = size;
   }
 }

@@ -22,6 +22,7 @@ class Drafts {
     std::function<bool(const std::string& name, bool asks_anew)> is_own;
     std::function<bool(const std::string& name)> has_ended_stretch;  // as for the policy
     std::function<void(const std::string& name, bool appends)> note;
+    std::function<void(const std::string& name)> tell;  // `--collect` alone
   };
 
   struct Draft {

@@ -16,6 +16,7 @@ class OwnFiles {
     std::function<Notebook&(const std::string& name)> notebook_for;
     std::function<void(const std::string& name, bool appends)> note;  // of a change made here
     std::function<bool(const std::string& name)> is_held;
+    std::function<void(const std::string& name)> tell;  // `--collect` alone
   };
 
   OwnFiles(const Run& run, const Execution& worker, Shadows& shadows, SavedFiles saved,

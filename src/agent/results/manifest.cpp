@@ -166,7 +166,9 @@ bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   Manifest manifest = read_or_restore();
   Batch heard = read_batches(batches);
   const auto claims = [this, visits = heard.visits] { return claims_of_others(visits); };
-  ManifestUpdate update(site_.folder, manifest, std::move(heard), claims);
+  const std::optional<Handover> before = load<Handover>(directory_ / "handover");
+  ManifestUpdate update(site_.folder, manifest, std::move(heard), claims, before,
+                        [this] { return clock_lead_at(directory_); });
 
   const fs::path baseline = baseline_folder(site_) / "files";
   const bool is_new_launch = std::exchange(manifest.launch, site_.launch) != site_.launch;
@@ -181,12 +183,9 @@ bool HostManifest::try_update(std::uint64_t run, Watch watch) const {
   update.enter(listing);
   Fates fates = load<Fates>(directory_ / "fates").value_or(Fates());
   const bool had_fates = !fates.empty();
-  const auto was_open =
-      load<std::set<std::string>>(directory_ / "open").value_or(std::set<std::string>());
-  update.enter_absences(listing, real_folder_of(site_), fates, was_open);
-  std::set<std::string> open = was_open;
-  update.note_open_files(listing, open);
-  if (open != was_open) post(directory_ / "open", open);
+  update.enter_absences(listing, real_folder_of(site_), fates);
+  if (const Handover next = update.hand_over(listing); next != before)
+    post(directory_ / "handover", next);
   if (update.has_news()) write(manifest);
   if (had_fates || !fates.empty()) post(directory_ / "fates", fates);
   if (is_new_launch) fs::resize_file(baseline, 0, gone);

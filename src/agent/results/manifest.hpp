@@ -15,6 +15,7 @@ struct Entry {
     kHeld,
     kLost,     // somebody else has removed it, or has changed it while the job was away
     kRemoved,  // by the job
+    kChanged,  // from the bytes of `digest`, and nothing that was heard so far explains that
   };
 
   std::uint64_t serial = 0;  // of the manifest, when this was entered

@@ -46,11 +46,18 @@ bool is_deleted(const fs::path& path) {
 }  // namespace
 
 ManifestUpdate::ManifestUpdate(fs::path folder, Manifest& manifest, Batch heard,
-                               std::function<Batch()> claims_of_others)
+                               std::function<Batch()> claims_of_others,
+                               std::optional<Handover> before,
+                               std::function<ClockLead()> clock_lead)
     : folder_(std::move(folder)),
       manifest_(manifest),
       heard_(std::move(heard)),
-      claims_of_others_(std::move(claims_of_others)) {}
+      claims_of_others_(std::move(claims_of_others)),
+      before_(std::move(before)),
+      clock_lead_(std::move(clock_lead)) {
+  if (before_) next_.tools = before_->tools;
+  next_.tools.add(heard_.custody.tools);
+}
 
 void ManifestUpdate::change_state(Entry& entry, State state) {
   entry.state = state;
@@ -65,6 +72,7 @@ bool ManifestUpdate::was_unreadable(std::string_view name) const {
 
 void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
   manifest_.serial = serial_;
+  next_.tools = heard_.custody.tools;
   if (!baseline) return;
   Baseline& foreign = manifest_.foreign;
   std::erase_if(baseline->files, [&](const auto& file) { return was_unreadable(file.first); });
@@ -78,7 +86,7 @@ void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
     if (is_there && !found->second.may_have_same_bytes(entry.stamp)) entry.stamp = found->second;
     if (is_there) baseline->files.erase(found);
     const State state = is_there ? State::kHeld : State::kLost;
-    if (entry.state != state) change_state(entry, state);
+    if (entry.state != state && entry.state != State::kChanged) change_state(entry, state);
   }
 
   // A stay that is still in the inbox speaks of files that no update has seen. If some have
@@ -154,8 +162,8 @@ void ManifestUpdate::note_unreadable(const std::string& name, const std::string&
 }
 
 // A place holds for what its writer left there. What has changed since, by a tool that is not heard
-// or through a file that stayed open, was written at some later place.
-void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* old,
+// or through a file that stayed open, was written at some later place. False then.
+bool ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* old,
                            const Notice* notice) const {
   const bool is_as_entered =
       old && old->digest == entry.digest && file.stamp.may_have_same_bytes(old->stamp);
@@ -179,11 +187,33 @@ void ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
     is_explained = is_as_entered || !(old->is_sealed || old->place.is_open_ended ||
                                       (!notice && old->place.run != manifest_.run));
   }
-  if (is_explained) return;
+  if (is_explained) return true;
   entry.place.is_open_ended = true;
   const bool is_in_same_view =
       unheard_.views.empty() || std::ranges::includes(unheard_.views, entry.place.views);
   if (entry.place.run == manifest_.run && !is_in_same_view) entry.place = unheard_;
+  return false;
+}
+
+// A write through another link is heard under that name.
+bool ManifestUpdate::is_out_of_custody(const ListedFile& file) {
+  if (file.stamp.links > 1 || !ask_for_writer(file.real).has_value()) return false;
+  if (next_.tools.ends.empty()) return true;
+  if (!lead_) lead_ = clock_lead_();
+  if (!next_.tools.may_have_made(file.stamp, lead_->least, lead_->most)) return true;
+  next_.open.insert(file.name);  // the tool may still be at it
+  return false;
+}
+
+// For a file with no notice. One that is on its way ends the doubt in a later update.
+bool ManifestUpdate::has_changed_unheard(const ListedFile& file, const Entry& known,
+                                         const Digest& digest) {
+  if (known.state == State::kRemoved || known.place.steps.empty()) return false;
+  if (before_ && before_->doubted.contains(file.name)) return is_out_of_custody(file);
+  const bool was_closed =
+      before_ && !before_->open.contains(file.name) && !file.stamp.is_untouched_since(known.stamp);
+  return digest != known.digest && (was_closed || known.state == State::kChanged) &&
+         is_out_of_custody(file);
 }
 
 // A tool may have moved an old file to that name, which only its time of change shows. Not if the
@@ -203,8 +233,10 @@ std::optional<Place> ManifestUpdate::visit_of(const ListedFile& file, const Entr
 
 void ManifestUpdate::enter(const ListedFile& file) {
   const auto found = manifest_.entries.find(file.name);
-  const bool is_held = found != manifest_.entries.end() && found->second.state == State::kHeld;
-  const Entry* const old = is_held ? &found->second : nullptr;
+  Entry* const known = found != manifest_.entries.end() ? &found->second : nullptr;
+  const bool was_changed = known && known->state == State::kChanged;
+  const bool is_doubted = before_ && before_->doubted.contains(file.name);
+  const Entry* const old = was_changed || (known && known->state == State::kHeld) ? known : nullptr;
   const Notice* const notice = notice_for(file);
   const std::optional<Place> visit = visit_of(file, old, notice);
   const bool was_there =
@@ -214,7 +246,7 @@ void ManifestUpdate::enter(const ListedFile& file) {
   const bool is_unchanged = old && file.stamp.is_untouched_since(old->stamp) &&
                             file.rights == old->rights && !old->may_change_unstamped &&
                             !(heard_.is_last && old->place.run == manifest_.run);
-  if (is_unchanged && !notice && !visit) return;
+  if (is_unchanged && !notice && !visit && !was_changed && !is_doubted) return;
   if (!notice && (!old || old->place.steps.empty()) && is_anothers(file)) {
     if (old) change_state(found->second, State::kRemoved);  // that job's notice was on its way
     manifest_.foreign.files[file.name] = file.stamp;
@@ -241,10 +273,25 @@ void ManifestUpdate::enter(const ListedFile& file) {
     entry.may_change_unstamped = true;  // it is being written, and is digested as it is sent
   }
 
-  place(entry, file, old, notice);
+  if (known && !notice && !visit && has_changed_unheard(file, *known, entry.digest)) {
+    known->place.is_open_ended = true;
+    if (is_doubted) known->digest = kUnknownBytes;
+    if (!was_changed) change_state(*known, State::kChanged);
+    return;
+  }
+  if (!place(entry, file, old, notice) && notice && !visit &&
+      heard_.custody.was_closed_last(file) && is_out_of_custody(file)) {
+    // A file that is written in each superstep is ahead of its notices at every look.
+    if (was_changed) {
+      next_.doubted.insert(file.name);
+    } else {
+      entry.state = State::kChanged;
+      entry.digest = kUnknownBytes;
+    }
+  }
   if (visit && (!entry.is_sealed || entry.place.is_open_ended) && precedes(entry.place, *visit))
     entry.place = *visit;
-  const bool is_same = old && old->digest == entry.digest;
+  const bool is_same = old && old->digest == entry.digest && old->state == entry.state;
   if (is_same && old->place == entry.place && old->rights == entry.rights) {
     entry.serial = old->serial;
     if (entry.stamp.is_untouched_since(old->stamp) && entry.is_sealed == old->is_sealed &&
@@ -317,15 +364,22 @@ void ManifestUpdate::enter_absence(Entry& entry, const fs::path& path, const Fat
 
 // Each opening is heard, so no other file need be asked. One that is closed by now may have grown
 // since it was listed.
-void ManifestUpdate::note_open_files(const Listing& listing, std::set<std::string>& open) const {
-  const std::set<std::string> before = std::exchange(open, {});
+Handover ManifestUpdate::hand_over(const Listing& listing) {
+  const std::set<std::string> of_tools = std::exchange(next_.open, {});
   for (const ListedFile& file : listing.files) {
-    if (!before.contains(file.name) && !notice_for(file)) continue;
+    const bool was_open =
+        before_ ? before_->open.contains(file.name) : manifest_.entries.contains(file.name);
+    if (!was_open && !of_tools.contains(file.name) && !notice_for(file)) continue;
     if (is_open_for_writing(file.real) ||
         !stamp_of(file.real).value_or(FileStamp()).is_untouched_since(file.stamp)) {
-      open.insert(file.name);
+      next_.open.insert(file.name);
     }
   }
+  // This update has listed all that those have left.
+  std::erase_if(next_.tools.ends, [&](const auto& run) {
+    return run.second != ToolRuns::kNotOver && !heard_.custody.tools.ends.contains(run.first);
+  });
+  return std::move(next_);
 }
 
 // Whether the writer's agent has posted all that it heard before the file was first missed.
@@ -339,8 +393,7 @@ bool ManifestUpdate::is_heard_out(const Deed& write, const Fates::Deeds& missed,
          (serial == serial_ && before != missed.end() && before->second.heard == write.heard);
 }
 
-void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top, Fates& fates,
-                                    const std::set<std::string>& open) {
+void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top, Fates& fates) {
   const Fates::Deeds missed = fates.writes;
   fates.add(heard_.fates);
   std::set<std::string_view> names;
@@ -363,7 +416,7 @@ void ManifestUpdate::enter_absences(const Listing& listing, const fs::path& top,
   }
   for (auto& [name, entry] : manifest_.entries) {
     if (entry.state != State::kRemoved && !names.contains(name) && !was_unreadable(name))
-      enter_absence(entry, top / name, fates, open.contains(name));
+      enter_absence(entry, top / name, fates, before_ && before_->open.contains(name));
   }
   fates.forget_old_removals(manifest_.run);
 }

@@ -10,8 +10,10 @@ namespace polder::results {
 class ManifestUpdate {
  public:
   // `claims_of_others` is asked at most once, for what other jobs have been heard to write there.
+  // So is `clock_lead`, for the folder's. `before` is missing if the books have been deleted.
   ManifestUpdate(std::filesystem::path folder, Manifest& manifest, Batch heard,
-                 std::function<Batch()> claims_of_others);
+                 std::function<Batch()> claims_of_others, std::optional<Handover> before,
+                 std::function<ClockLead()> clock_lead);
 
   // Whatever has changed unheard since the last update was not the job's doing, as the job was
   // away. There is no baseline if the program has emptied the folder.
@@ -20,22 +22,22 @@ class ManifestUpdate {
   // Nor was what has befallen an entered file unheard on a host with no agent, as in a power cut.
   void note_lapse(const Listing& listing);
 
-  // Whatever else has changed is.
+  // Whatever else has changed is, but for a worker's file that the job had let go of.
   void enter(const Listing& listing);
 
   // Then the files that are gone. `fates` has what one update passes on to the next: the recent
-  // removals, and the writes that have left no file. `open` is as the last update has noted.
-  void enter_absences(const Listing& listing, const std::filesystem::path& top, Fates& fates,
-                      const std::set<std::string>& open);
+  // removals, and the writes that have left no file.
+  void enter_absences(const Listing& listing, const std::filesystem::path& top, Fates& fates);
 
-  // A file that is open for writing has not arrived, whatever has been sent of it.
-  void note_open_files(const Listing& listing, std::set<std::string>& open) const;
+  Handover hand_over(const Listing& listing);
 
   bool has_news() const { return manifest_.serial == serial_; }
 
  private:
   void enter(const ListedFile& file);
-  void place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
+  bool place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
+  bool is_out_of_custody(const ListedFile& file);
+  bool has_changed_unheard(const ListedFile& file, const Entry& known, const Digest& digest);
   void enter_stays();
   void enter_absence(Entry& entry, const std::filesystem::path& path, const Fates& fates,
                      bool was_open);
@@ -56,6 +58,10 @@ class ManifestUpdate {
   Batch heard_;
   std::function<Batch()> claims_of_others_;
   std::optional<Batch> others_;
+  const std::optional<Handover> before_;
+  Handover next_;
+  std::function<ClockLead()> clock_lead_;
+  std::optional<ClockLead> lead_;
   const std::uint64_t serial_ = manifest_.serial + 1;
   Place unheard_;
   std::map<std::string, std::string> unreadable_;

@@ -32,6 +32,7 @@ void Batch::add(const Batch& other) {
   }
   is_last |= other.is_last;
   fates.add(other.fates);
+  custody.add(other.custody);
 }
 
 const Notice* Batch::find(std::string_view path) const {

@@ -3,6 +3,7 @@
 // batch in the manifest removes it.
 #pragma once
 
+#include "agent/results/custody.hpp"
 #include "agent/results/fates.hpp"
 #include "agent/results/seal.hpp"
 #include "agent/results/stay.hpp"
@@ -25,6 +26,7 @@ struct Batch {
   Visits visits;  // by the host's clock in the scratch folder, and later by the collected folder's
   bool is_last = false;  // of its agent, whose workers have ended
   Fates fates;           // on a host with a folder of its own
+  Custody custody;       // there too, under `--collect`
 
   // These keep the later of two, but the earlier arrival.
   void add(const std::string& path, const Notice& notice);
@@ -37,10 +39,14 @@ struct Batch {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(notices, stays, arrivals, visits, is_last);
-    if constexpr (Archive::is_loading::value) {
-      if (archive.at_end()) return;  // as a batch of release 0.4.0 is
-    }
-    archive(fates);
+    const auto unless_older = [&](auto& field) {  // releases' batches end early
+      if constexpr (Archive::is_loading::value) {
+        if (archive.at_end()) return;
+      }
+      archive(field);
+    };
+    unless_older(fates);
+    unless_older(custody);
   }
 };
 

@@ -10,6 +10,7 @@
 
 #include "agent/results/books.hpp"
 #include "os/files/paths.hpp"
+#include "os/files/writers.hpp"
 
 namespace polder::results {
 namespace {
@@ -49,9 +50,13 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, Seat seat,
   const std::scoped_lock lock(mutex_);
   follow_workers();
   if (!starts_.empty()) extend_visit();
-  std::erase_if(workers_, [&](const auto& one) {
+  const auto has_left = [&](const auto& one) {
     return std::ranges::count(status.seats, starts_[one.second.start].seat) == 0;
-  });
+  };
+  for (auto& one : workers_) {
+    if (one.first == rank || has_left(one)) end_tools(one.second);
+  }
+  std::erase_if(workers_, has_left);
   stay_.view = own.view.number;
   stay_.seats.insert(seat);
   stay_.run = status.run;
@@ -108,8 +113,11 @@ void WriteListener::extend_visit() {
 
 void WriteListener::close(bool ends_run) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [rank, worker] : workers_)
+  read_pipe();
+  for (auto& [rank, worker] : workers_) {
     stay_.spans[starts_[worker.start].span].ends_run |= ends_run;
+    end_tools(worker);
+  }
   stay_.is_over = true;
 }
 
@@ -137,20 +145,35 @@ void WriteListener::note_deed(Fates::Deeds& deeds, const std::string& path, cons
   const bool is_collected =
       !collected_.empty() && (lies_in(path, collected_) || lies_in(collected_, path));
   if (!is_collected && instructions_.mode != Mode::kDeferred) return;
+  Fates::add(deeds, path, {place_of(page), stay_.machine, page.start, next_time()});
+}
+
+FileTime WriteListener::next_time() {
   last_deed_ = std::max<FileTime>(FileTime::clock::now(), last_deed_ + std::chrono::nanoseconds(1));
-  Fates::add(deeds, path, {place_of(page), stay_.machine, page.start, last_deed_});
+  return last_deed_;
+}
+
+void WriteListener::end_tools(Worker& worker) {
+  if (const std::optional<FileTime> start = std::exchange(worker.first_tool, {}))
+    heard_.custody.tools.ends[*start] = FileTime::clock::now();
 }
 
 void WriteListener::hear(const Header& header, const std::string& path) {
   const Page& page = header.page;
   Worker* const worker = worker_of(page.start);
-  if (path.empty()) {
+  if (header.kind == Header::Kind::kTool) {
+    if (collected_.empty() || (worker && worker->first_tool)) return;
+    const FileTime start{std::chrono::nanoseconds(header.tool_start)};
+    heard_.custody.tools.ends[start] = worker ? ToolRuns::kNotOver : FileTime::clock::now();
+    if (worker) worker->first_tool = start;
+  } else if (path.empty()) {
     if (!worker) return;
     worker->last_request = page.seals_asked;
     if (header.kind == Header::Kind::kDelivery) {
       requests_.push_back({page.start, page.seals_asked});
     } else {
       worker->awaited_seal = page.seals_asked;
+      end_tools(*worker);
     }
   } else if (header.kind == Header::Kind::kRemoval) {
     note_deed(heard_.fates.removals, path, page);
@@ -161,6 +184,7 @@ void WriteListener::hear(const Header& header, const std::string& path) {
     const Notice notice{is_copy ? Place() : place_of(page)};
     if (!is_copy) note_deed(heard_.fates.writes, path, page);
     if (lies_in(path, folder_)) heard_.add(path, notice);
+    if (!collected_.empty()) heard_.custody.opened[path] = next_time();
     if (worker) worker->unsealed.add(path, notice);
   }
 }
@@ -199,6 +223,7 @@ bool WriteListener::seal_for_a_worker() {
   const std::size_t start = waiting->second.start;
   const std::uint32_t number = std::exchange(waiting->second.awaited_seal, {}).value_or(0);
   Batch batch = std::exchange(waiting->second.unsealed, {});
+  const FileTime asked = next_time();
   lock.unlock();
 
   bool has_moved_folder = false;
@@ -208,6 +233,11 @@ bool WriteListener::seal_for_a_worker() {
                         stamp_of(one.first + '/' + instructions_.site.marker).has_value();
     return true;
   });
+  // Before the seal, so that it has the last bytes of each such file.
+  for (const auto& [path, notice] : batch.notices) {
+    if (!collected_.empty() && lies_in(path, collected_) && ask_for_writer(path) == false)
+      batch.custody.closed[path] = asked;
+  }
   if (instructions_.mode == Mode::kDeferred) {
     seal_in_spare_time(batch);
   } else {

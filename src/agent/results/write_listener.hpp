@@ -52,6 +52,7 @@ class WriteListener {
     Descriptor page;
     std::size_t start = 0;
     Batch unsealed;
+    std::optional<FileTime> first_tool;  // since its last boundary
     std::optional<std::uint32_t> awaited_seal;
     std::uint32_t last_request = 0;  // for a seal or a delivery
   };
@@ -59,6 +60,8 @@ class WriteListener {
   void follow_workers();
   void extend_visit();
   void read_pipe();
+  void end_tools(Worker& worker);
+  FileTime next_time();
   void hear(const write_notice::Header& header, const std::string& path);
   void note_deed(Fates::Deeds& deeds, const std::string& path, const write_notice::Page& page);
   Worker* worker_of(std::size_t start);

@@ -1,10 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 namespace polder {
 
-// By any process of this host. False on a network file system, which cannot tell.
-bool is_open_for_writing(const std::filesystem::path& path);
+// On this host. None where that cannot be told, as on a network file system.
+std::optional<bool> ask_for_writer(const std::filesystem::path& path);
+
+inline bool is_open_for_writing(const std::filesystem::path& path) {
+  return ask_for_writer(path).value_or(false);
+}
 
 }  // namespace polder

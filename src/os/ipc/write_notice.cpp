@@ -11,6 +11,8 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
+#include <ratio>
 #include <utility>
 
 namespace polder::write_notice {
@@ -20,6 +22,10 @@ constexpr useconds_t kFirstLookGap = 20;
 constexpr useconds_t kLongestLookGap = 10'000;
 
 bool awaits_delivery = false;  // by the latest request
+
+// `env -i` has emptied its own environment by the time that it starts a tool.
+const char* const first_pipe = std::getenv(kPipeVariable);
+const char* const first_page = std::getenv(kPageVariable);
 
 struct Message {
   Header header;
@@ -136,6 +142,19 @@ void tell_of_removal(int folder, const char* path) {
   if (std::getenv(kListVariable) != nullptr) tell_by_name(folder, path, add_removal_to_list);
   if (std::getenv(kPipeVariable) == nullptr) return;
   tell_by_name(folder, path, [](int file) { tell_agent(Header::Kind::kRemoval, file); });
+}
+
+void tell_of_tool() {
+  const int error = errno;
+  if (const int file = open_unheard(AT_FDCWD, first_page, O_RDWR); file >= 0) {
+    timespec now{};
+    ::clock_gettime(CLOCK_REALTIME, &now);
+    Message message{.header = {.kind = Header::Kind::kTool,
+                               .tool_start = now.tv_sec * std::nano::den + now.tv_nsec}};
+    send_with_page(message, file, first_pipe);
+    ::close(file);
+  }
+  errno = error;
 }
 
 void tell_for_worker(const char* pipe, int page, const char* path) {

@@ -56,11 +56,12 @@ struct Page {
 // The path follows it, with no link in its folders. With no path, it asks for a seal. That of a
 // delivery is answered only once the launcher has the files.
 struct Header {
-  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval, kDelivery };
+  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval, kDelivery, kTool };
 
   Page page;
   std::uint64_t path_bytes = 0;
   Kind kind = Kind::kWrite;
+  std::int64_t tool_start = 0;  // nanoseconds of the system's clock
 };
 
 // A pipe keeps no longer write in one piece.
@@ -73,6 +74,7 @@ void tell_of_name(int folder, const char* path);
 void tell_of_folder(int folder, const char* path);  // that was made, or found to be there
 void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing
 void tell_of_removal(int folder, const char* path);  // beforehand, so that no crash hides it
+void tell_of_tool();  // before a program starts that will tell of nothing
 
 // For an agent that has written or removed a file in a worker's stead.
 void tell_for_worker(const char* pipe, int page, const char* path);

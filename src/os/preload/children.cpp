@@ -13,6 +13,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 
@@ -65,6 +66,7 @@ void tell_of_program(const char* path, char* const* environment) {
        is_static(path))) {
     Path unused;
     ask(Act::kRunUnheard, AT_FDCWD, "/", unused);
+    polder::write_notice::tell_of_tool();
   }
   errno = error;
 }

@@ -157,7 +157,9 @@ bool FileReceiver::wants(const LauncherManifest& manifest, const Offer::Item& it
     manifest.adopt_unheard(slot, item.version);
     const History next = manifest.with(slot.history, item.version);
     is_wanted = next.wants(item.version, slot.file) || next.lacks_rival(item.version, slot.file);
-    if (!is_wanted) manifest.add(slot, item.version);
+    if (is_wanted) return;
+    manifest.add(slot, item.version);
+    is_wanted = slot.history.unkept_change(item.version.folder) != nullptr;
   });
   return is_wanted;
 }
@@ -266,6 +268,11 @@ void FileReceiver::install(const FilePart& part, const Version& version) {
   manifest.enter_inbox();
   if (const auto last = replacements_.extract(part.name)) manifest.settle(last.mapped());
   manifest.change(part.name, [&](NameSlot& slot) {
+    if (version.state == results::Entry::State::kChanged) {
+      if (Version* const changed = slot.history.unkept_change(version.folder))
+        changed->kept_as = keep_aside(draft_, slot.path, "changed").filename();
+      return;
+    }
     manifest.adopt_unheard(slot, version);
     const bool is_wanted = manifest.with(slot.history, version).wants(version, slot.file);
     manifest.add(slot, version);

@@ -63,7 +63,7 @@ Site site_of(const Order& order) { return {order.collect, order.scratch, order.m
 FileSender::FileSender(const Order& order, JobRun job, Link link)
     : order_(order), job_(job), link_(std::move(link)), manifest_(site_of(order), job.job) {}
 
-// No update follows a last round, so it has one made if a file has gone since its entry.
+// No update follows a last round, so it has one made if a file has gone or changed since its entry.
 std::string FileSender::run_round(bool is_last) {
   for (unsigned tries = 1;; ++tries) {
     std::string failure = try_round(is_last);
@@ -116,9 +116,9 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest, bool
     if (entry.place.is_open_ended && entry.stamp.modified > came) version.run = manifest.run;
     next.items.push_back({name, version, entry.stamp.inode});
     if (next.items.size() == kMostInOffer || named == due.back())
-      offer(std::exchange(next, {job_}));
+      offer(std::exchange(next, {job_}), is_last);
   }
-  if (is_last && !gone_.empty()) fail(gone_ + " is gone");
+  if (is_last && !gone_.empty()) fail(gone_ + " is gone or still being written");
   Stays stays{job_};
   for (const auto& [machine, stay] : manifest.stays) {
     if (stay.first > serial) stays.stays.push_back(stay.second);
@@ -142,14 +142,15 @@ std::optional<Arrivals> FileSender::by_launchers_clock(Arrivals arrivals) {
   return arrivals;
 }
 
-void FileSender::offer(const Offer& offer) {
+void FileSender::offer(const Offer& offer, bool is_last) {
   link_.send(offer);
   const PartReceipt receipt = next_receipt();
   for (const Offer::Item& item : offer.items) {
     const fs::path path = fs::path(order_.collect) / item.name;
     if (!receipt.wanted.contains(item.name) || is_shared(path)) continue;
+    if (item.version.state == Entry::State::kChanged && !is_last) continue;  // a notice may come
     unsigned tries = 0;
-    while (tries < kTries && !try_to_send(item)) ++tries;
+    while (tries < kTries && !try_to_send(item, is_last)) ++tries;
     if (tries == kTries) fail(path.string() + " is still being written");
   }
   while (!unanswered_.empty()) await_receipt();
@@ -158,7 +159,7 @@ void FileSender::offer(const Offer& offer) {
 // The program may have written the file again since its entry, so this sends what is there. The
 // last part goes only if the bytes are what the file held at one time. False if it has changed too
 // much for that.
-bool FileSender::try_to_send(const Offer::Item& item) {
+bool FileSender::try_to_send(const Offer::Item& item, bool is_last) {
   const fs::path path = fs::path(order_.collect) / item.name;
   const std::optional<FileStamp> first = stamp_of(path);
   if (!first && errno != ENOENT && errno != ENOTDIR) fail("cannot read " + path.string());
@@ -180,6 +181,11 @@ bool FileSender::try_to_send(const Offer::Item& item) {
       const bool is_whole = is_untouched || reader.digest() == item.version.digest ||
                             digest_of_start(path, first->size) == reader.digest();
       if (!is_whole) return false;
+      const Version& version = item.version;
+      if (is_last && version.state == Entry::State::kHeld && !version.place.is_open_ended &&
+          reader.digest() != version.digest) {
+        return gone_ = path, true;
+      }
       part.completes.emplace(item.version).digest = reader.digest();
     } else if (!now.may_have_same_bytes(*first) && now.size <= first->size) {
       return false;

@@ -38,8 +38,8 @@ class FileSender {
   std::string try_round(bool is_last);
   void send_since(std::uint64_t serial, const results::Manifest& manifest, bool is_last);
   std::optional<results::Arrivals> by_launchers_clock(results::Arrivals arrivals);
-  void offer(const Offer& offer);
-  bool try_to_send(const Offer::Item& item);
+  void offer(const Offer& offer, bool is_last);
+  bool try_to_send(const Offer::Item& item, bool is_last);
   void send_part(FilePart part);
   PartReceipt next_receipt();
   void await_receipt();
@@ -58,7 +58,7 @@ class FileSender {
   std::size_t unanswered_weight_ = 0;
   std::optional<Duration> launchers_lead_;  // of its folder's clock, over this folder's
   std::string failure_;
-  std::string gone_;  // a file that was wanted
+  std::string gone_;  // a file that was wanted, and is no longer as it was entered
 };
 
 }  // namespace polder::remote

@@ -105,6 +105,13 @@ bool History::has_race() const {
   });
 }
 
+Version* History::unkept_change(std::uint64_t folder) {
+  const auto found = std::ranges::find_if(leaders, [&](const Version& leader) {
+    return leader.folder == folder && leader.state == State::kChanged && leader.kept_as.empty();
+  });
+  return found == leaders.end() ? nullptr : &*found;
+}
+
 bool History::is_overwritten(const std::set<std::uint64_t>& chain) const {
   if (!winner() || chain.contains(winner()->run)) return false;
   const auto own = std::find_if(left_by.rbegin(), left_by.rend(),

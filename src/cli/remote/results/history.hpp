@@ -50,6 +50,8 @@ struct History {
 
   const Version* winner() const;  // null if the job has removed the file
   bool has_race() const;
+  // The leader from that folder, if somebody else has changed it and no copy of that is kept yet.
+  Version* unkept_change(std::uint64_t folder);
   // Whether the winner is of a run outside `chain`, and the chain had left other bytes.
   bool is_overwritten(const std::set<std::uint64_t>& chain) const;
   Finding judge(std::optional<Digest> file) const;  // only if there is a winner

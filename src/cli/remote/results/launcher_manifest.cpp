@@ -144,7 +144,8 @@ void LauncherManifest::add(NameSlot& slot, const Version& version) const {
     fs::remove(slot.path.parent_path() / kept, gone);
   const Version* const winner = slot.history.winner();
   // It was put aside for a rival that has turned out to be earlier.
-  if (winner && !winner->kept_as.empty() && slot.history.judge(slot.file) == Finding::kStale) {
+  if (winner && winner->state != Entry::State::kChanged && !winner->kept_as.empty() &&
+      slot.history.judge(slot.file) == Finding::kStale) {
     const std::string kept =
         std::exchange(std::ranges::find(slot.history.leaders, *winner)->kept_as, {});
     if (const std::optional<FileStamp> stamp = stamp_of(slot.path.parent_path() / kept)) {

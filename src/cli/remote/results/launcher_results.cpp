@@ -183,12 +183,15 @@ std::string LauncherResults::find_fault() const try {
 
   const std::set<std::uint64_t> chain = chain_of(stays, manifest);
   std::set<std::string> lost;
+  std::set<std::string> changed;
   std::set<std::string> raced;
   std::set<std::string> overwritten;
   for (const std::string& name : manifest.names()) {
     if (is_interim(folder, name)) continue;
     manifest.change(name, [&](const NameSlot& slot) {
       const Version* const winner = slot.history.winner();
+      if (std::ranges::count(slot.history.leaders, Entry::State::kChanged, &Version::state) > 0)
+        return void(changed.insert(name));
       if (!winner || (winner->folder == Version::kInPlace && !slot.file)) return;
       const Finding finding = slot.history.judge(slot.file);
       if (finding != Finding::kCurrent && finding != Finding::kEdited) {
@@ -214,6 +217,15 @@ std::string LauncherResults::find_fault() const try {
         "some of its results may still be in {} on {}. {}The same command fetches them from a host "
         "that is back. To do without them, create the file {}",
         folder.string(), fmt::join(owing, ", "), loss, waiver.string());
+  }
+  if (!changed.empty() && !fs::exists(waiver)) {
+    fs::create_directories(manifest.directory());
+    return fmt::format(
+        "{} was changed on its host, and the job was not seen to do that. The last copy from "
+        "before keeps the name, and the changed one lies beside it as .polder-changed-N-{}. If a "
+        "static program wrote it, call publish() afterwards. To take the folder as it is, create "
+        "the file {}",
+        first_of(changed, folder), fs::path(*changed.begin()).filename().string(), waiver.string());
   }
   if (!overwritten.empty() && !fs::exists(waiver)) {
     return fmt::format(

@@ -5,6 +5,6 @@ add_library(bench_common STATIC common/heat.cpp)
 target_include_directories(bench_common PUBLIC .)
 target_link_libraries(bench_common PUBLIC flood_core CLI11::CLI11 PRIVATE PkgConfig::HWY)
 
-foreach(folder IN ITEMS calls kernels languages micro mpi network programs)
+foreach(folder IN ITEMS calls fleet kernels languages micro mpi network programs)
   add_subdirectory(${folder})
 endforeach()

@@ -1,0 +1,211 @@
+#include "fleet.hpp"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "machine.hpp"
+#include "stencil/outlook.hpp"
+
+namespace bench::fleet {
+namespace {
+
+using namespace polder::stencil;
+
+Teams teams_for(const Options& options) {
+  std::vector<int> starts;
+  for (int at = 0; at < options.machines; ++at) starts.push_back(at * options.ranks);
+  return {options.machines * options.ranks, options.pod * options.ranks, starts, true};
+}
+
+class Fleet {
+ public:
+  Fleet(const Options& options, bool traces) : options_(options), traces_(traces) {
+    const Cuts equal = Cuts::equal(grid_, teams_);
+    for (const int rank : teams_.captains()) {
+      members_.push_back({Machine(world_, static_cast<int>(members_.size())),
+                          PlannerTree(grid_, teams_, equal, rank, schedule_.stride)});
+    }
+    plan_crashes();
+  }
+
+  void run() {
+    const Index together = options_.reviews ? options_.steps : options_.period;
+    Opening opening = options_.is_wet ? Opening::kBySpeed : Opening::kByWorkAndSpeed;
+    for (Index taken = 0; taken < options_.steps; taken += together, opening = Opening::kNone) {
+      advance(taken, {std::min(together, options_.steps - taken), opening, options_.reach,
+                      options_.reviews ? options_.period : 0});
+      if (!options_.reviews) review({});
+    }
+  }
+
+  std::string figures() {
+    const double end = catch_up();
+    Machine::Tally sum;
+    double possible = 0;
+    for (const Member& member : members_) {
+      const auto& [useful, moved, outage, crashes] = member.machine.tally();
+      sum = {sum.useful + useful, sum.moved + moved, sum.outage + outage, sum.crashes + crashes};
+      possible += member.machine.core().work_between(0, end);
+    }
+    return fmt::format(
+        "{:.1f} s, {:.1f}% useful, {} crashes with outages of {:.1f} s, {:.2f} grids moved", end,
+        100 * sum.useful / possible, sum.crashes, sum.outage / std::max(sum.crashes, 1),
+        sum.moved / static_cast<double>(grid_.bounds.size()));
+  }
+
+ private:
+  struct Member {
+    Machine machine;
+    PlannerTree planners;
+    LoadReport report;
+    Itinerary itinerary;  // these three of the leg under way
+    PlannerTree::Post post;
+    double sent_at = 0;
+
+    const Box3& box() const { return planners.itinerary().own.box; }
+  };
+
+  void plan_crashes() {
+    std::mt19937_64 random(options_.seed);
+    const int among = options_.in_every_pod ? options_.pod : options_.machines;
+    for (int crash = 0; crash < options_.crashes; ++crash) {
+      const double time = options_.gap * (crash + std::uniform_real_distribution(0.3, 0.6)(random));
+      for (int first = 0; first < options_.machines; first += among)
+        members_[first + random() % among].machine.plan_crash(time);
+    }
+  }
+
+  void advance(Index taken, const AdvanceCall& call) {
+    const Course course = schedule_.course(call);
+    for (Index superstep = 0; superstep < course.supersteps; ++superstep) {
+      const Outlook outlook = outlook_from(course, superstep, call.reach, true, teams_.count());
+      if (course.is_review(superstep)) {
+        review(outlook.later_legs);
+        continue;
+      }
+      std::vector<Leg> legs = course.legs_of(superstep);
+      const std::size_t count = legs.size();
+      legs.insert(legs.end(), outlook.later_legs.begin(), outlook.later_legs.end());
+      world_.land.go_to(taken + legs.front().first);
+      for (std::size_t at = 0; at < count; ++at) {
+        if (legs[at].first == legs.front().first) look();
+        take_leg(std::span(legs).subspan(at), std::span(outlook.prospects).subspan(at));
+      }
+      end_superstep(taken + legs[count - 1].end());
+    }
+  }
+
+  void look() {
+    constexpr Index kAcross = 8;
+    for (Member& member : members_) {
+      const Box3& box = member.report.box = member.box();
+      for (Index at = 0; std::uint8_t & activity : member.report.activity) {
+        Box3 part = box;
+        for (const auto& [axis, place] : {std::pair(1, at % kAcross), {2, at / kAcross}}) {
+          part.begin[axis] = box.begin[axis] + box.extent(axis) * place / kAcross;
+          part.end[axis] = box.begin[axis] + box.extent(axis) * (place + 1) / kAcross;
+        }
+        const double share =
+            part.empty() ? 1 : world_.land.moving_in(part) / static_cast<double>(part.size());
+        activity = static_cast<std::uint8_t>(std::lround(255 * share));
+        ++at;
+      }
+    }
+  }
+
+  // The first of the `legs`.
+  void take_leg(std::span<const Leg> legs, std::span<const Prospect> prospects) {
+    const Index steps = legs.front().steps;
+    for (Member& member : members_) {
+      member.itinerary = member.planners.itinerary();
+      member.machine.step_rim(member.itinerary.own, steps);
+      member.report.pace = member.machine.pace();
+      member.post = member.planners.write(member.report, prospects);
+      member.sent_at = member.machine.now();
+    }
+    for (Member& member : members_) {
+      const Move& own = member.itinerary.own;
+      std::set<int> sources = member.post.sources;
+      for (const int source : sources) {
+        if (auto notes = member_of(source).post.notes.extract(own.rank))
+          member.planners.read(source, std::move(notes.mapped()));
+      }
+      for (const Move& other : member.itinerary.partners) {
+        if (!overlap(other.box, world_.grid.origin_of(own.next, steps)).empty())
+          sources.insert(other.rank);
+      }
+      double until = 0;
+      for (const int source : sources) until = std::max(until, member_of(source).sent_at);
+      member.machine.run_ahead(until + options_.latency, own, steps, legs.subspan(1));
+      member.machine.receive(own, steps);
+    }
+  }
+
+  void review(std::span<const Leg> later_legs) {
+    const double until = catch_up() + options_.collective;
+    for (Member& member : members_) {
+      member.machine.run_ahead(until, {0, member.box(), member.box()}, 0, later_legs);
+      member.machine.spend(options_.keep_ns * 1e-9 * world_.land.moving_in(member.box()));
+    }
+  }
+
+  void end_superstep(Index taken) {
+    constexpr double kCopying = 1;  // of a line, until it counts
+    const double end = catch_up();
+    const double length = end - std::exchange(last_end_, end);
+    if (traces_) trace(taken);
+    if (end + length / 2 < last_line_ + options_.save_every) return;
+    last_line_ = end;
+    for (Member& member : members_) member.machine.save();
+    world_.lines.push_back(end + options_.save + kCopying);
+  }
+
+  void trace(Index taken) const {
+    std::vector<double> times;
+    for (const Member& member : members_) {
+      const double speed = member.machine.core().work_between(0, 100) / 100;
+      times.push_back(1000 * world_.land.work_in(member.box()) / speed);
+    }
+    std::ranges::sort(times);
+    const auto at = [&](std::size_t percent) { return times[(times.size() - 1) * percent / 100]; };
+    fmt::print(
+        "step {} at {:.1f} s: a box's step takes {:.1f}, {:.1f}, {:.1f}, {:.1f} ms (p10, p50, p90, "
+        "most)\n",
+        taken, last_end_, at(10), at(50), at(90), at(100));
+  }
+
+  // Returns when the last machine is done.
+  double catch_up() {
+    double last = 0;
+    for (Member& member : members_) {
+      member.machine.catch_up();
+      last = std::max(last, member.machine.now());
+    }
+    return last;
+  }
+
+  Member& member_of(int rank) { return members_[teams_.team_of(rank)]; }
+
+  const Options& options_;
+  bool traces_;
+  Grid grid_{{{}, {1, options_.cells, options_.cells}}, 1, 1};
+  Teams teams_ = teams_for(options_);
+  Schedule schedule_ = plan_schedule(
+      grid_, teams_,
+      {.cell_time = std::chrono::nanoseconds(4), .exchange_every = options_.exchange_every});
+  World world_{options_, grid_.with_reach(options_.reach), schedule_.stride};
+  std::deque<Member> members_;
+  double last_end_ = 0;  // of a superstep
+  double last_line_ = 0;
+};
+
+}  // namespace
+
+std::string play(const Options& options, bool traces) {
+  Fleet fleet(options, traces);
+  fleet.run();
+  return fleet.figures();
+}
+
+}  // namespace bench::fleet

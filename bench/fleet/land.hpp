@@ -1,0 +1,32 @@
+// Where the work lies: seas in bands with dear canyons, rivers, and showers that drift east.
+#pragma once
+
+#include <vector>
+
+#include "model/boxes.hpp"
+#include "options.hpp"
+
+namespace bench::fleet {
+
+using polder::Box3;
+
+class Land {
+ public:
+  explicit Land(const Options& options) : options_(options) { go_to(0); }
+
+  void go_to(Index step);
+
+  double work_in(const Box3& box) const { return sum(work_, box); }  // for one step
+  double moving_in(const Box3& box) const { return sum(moving_, box); }
+
+ private:
+  using Table = std::vector<double>;  // of summed areas, in pixels
+
+  double sum(const Table& table, const Box3& box) const;
+
+  const Options& options_;
+  Table work_;
+  Table moving_;
+};
+
+}  // namespace bench::fleet

@@ -1,0 +1,118 @@
+#include "machine.hpp"
+
+#include <numeric>
+#include <utility>
+
+namespace bench::fleet {
+
+using Seconds = stencil::PaceMeter::Seconds;
+using stencil::overlap;
+
+double Machine::volume(const Box3& base, Index steps) const {
+  const auto layer = [&](Index step) {
+    return world_.land.work_in(world_.grid.inset(base, step * world_.grid.reach));
+  };
+  return static_cast<double>(steps) * (layer(0) + 4 * layer(steps / 2) + layer(steps)) / 6;
+}
+
+void Machine::work(double amount) {
+  const double end = core_.time_after(now_, amount);
+  lap_busy_ += end - std::exchange(now_, end);
+  lap_work_ += amount;
+}
+
+void Machine::step_rim(const stencil::Move& move, Index steps) {
+  const auto& [options, grid, stride, land, lines] = world_;
+  catch_up();
+  const double pyramid = volume(move.box, steps);
+  const Box3 kept = grid.inset(overlap(move.box, move.next), steps * grid.reach);
+  const double core = std::min(pyramid, static_cast<double>(steps) * land.work_in(kept));
+  const double banked = bank_.empty() ? 0 : std::min(bank_.front(), pyramid);
+  if (!bank_.empty()) bank_.pop_front();
+  owed_ = std::max(0.0, core - banked);
+  work(pyramid - std::max(core, banked));
+  const double stairs =
+      land.moving_in(move.box) - land.moving_in(grid.inset(move.box, steps * grid.reach));
+  const double packing = stairs / 2 * options.halo_ns * 1e-9;
+  lap_busy_ += packing;
+  spend(packing);
+  recover_if_due();
+  tally_.useful += pyramid;
+}
+
+void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
+                        std::span<const stencil::Leg> later) {
+  if (until <= now_) return;
+  const stencil::Grid& grid = world_.grid;
+  const double possible = core_.work_between(now_, until);
+  double room = std::max(0.0, possible - owed_);
+  owed_ -= possible - room;
+  bank_.resize(std::max(bank_.size(), later.size()));
+  Box3 base = move.box;
+  Box3 held = move.next;
+  for (std::size_t at = 0; at < later.size() && room > 0; ++at) {
+    base = overlap(held, grid.inset(base, steps == 0 ? 0 : (steps + 1) * grid.reach));
+    held = grid.inset(held, world_.stride);
+    steps = later[at].steps;
+    const double more = std::min(std::max(volume(base, steps) - bank_[at], 0.0), room);
+    bank_[at] += more;
+    room -= more;
+  }
+  const double idle = possible > 0 ? (until - now_) * room / possible : 0;
+  lap_busy_ += until - std::exchange(now_, until) - idle;
+  lap_idle_ += idle;
+  lap_work_ += possible - room;
+}
+
+void Machine::receive(const stencil::Move& move, Index steps) {
+  const auto& [options, grid, stride, land, lines] = world_;
+  const Index travel = steps * grid.reach;
+  const auto gained = static_cast<double>(move.next.size() -
+                                          overlap(move.next, grid.around(move.box, travel)).size());
+  spend(gained * options.move_ns * 1e-9);
+  tally_.moved += gained;
+
+  box_ = move.next;
+  const double leg = static_cast<double>(steps) * land.work_in(box_);
+  const double legs_ahead = std::reduce(bank_.begin(), bank_.end(), -owed_) / std::max(leg, 1.0);
+  lap_ = {.cells_in_leg = box_.size() * steps,
+          .legs_in_stride =
+              static_cast<double>(stride) / static_cast<double>(std::max<Index>(travel, 1)),
+          .cells_ahead = static_cast<Index>(legs_ahead * static_cast<double>(box_.size() * steps))};
+  const double gaps = leg - volume(box_, steps);
+  owed_ += gaps;
+  tally_.useful += gaps;
+}
+
+void Machine::catch_up() {
+  work(std::exchange(owed_, 0));
+  recover_if_due();
+  if (!lap_) return;
+  const double steps = std::exchange(lap_work_, 0) / std::max(world_.land.work_in(box_), 1.0);
+  lap_->stepped_cells = static_cast<Index>(steps * world_.land.moving_in(box_));
+  lap_->all_cells = static_cast<Index>(steps * static_cast<double>(box_.size()));
+  lap_->busy = Seconds(std::exchange(lap_busy_, 0));
+  lap_->idle = Seconds(std::exchange(lap_idle_, 0));
+  meter_.count(*std::exchange(lap_, std::nullopt));
+}
+
+void Machine::save() {
+  spend(world_.options.save);
+  useful_at_line_.push_back(tally_.useful);
+}
+
+// The replacement is as fast as the machine that was lost.
+void Machine::recover_if_due() {
+  for (; !crashes_.empty() && crashes_.front() < now_; crashes_.pop_front()) {
+    const double crash = crashes_.front();
+    const auto line = std::ranges::upper_bound(world_.lines, crash) - world_.lines.begin() - 1;
+    const double replay = tally_.useful - useful_at_line_[line];
+    now_ = std::max(now_, core_.time_after(crash + world_.options.restart, replay));
+    tally_.outage += now_ - crash;
+    ++tally_.crashes;
+    meter_ = {};
+    drop_bank();
+  }
+}
+
+}  // namespace bench::fleet

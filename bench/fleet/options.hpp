@@ -1,0 +1,51 @@
+// What the fleet model plays. Times are in seconds, and work is in steps of an ordinary cell. The
+// defaults are from a run of `coast` on 448 real machines.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "polder/geometry.hpp"
+
+namespace bench::fleet {
+
+using polder::Index;
+
+struct Options {
+  std::uint64_t seed = 1;
+  int machines = 448;
+  int pod = 7;    // machines
+  int ranks = 9;  // on each
+  Index cells = 34'000;
+  Index steps = 1600;
+  Index reach = 9;
+  Index period = 512;
+  bool reviews = false;  // or else each period is an advance
+  std::optional<Index> exchange_every;
+
+  bool is_wet = false;
+  double deep_cost = 4;
+  double drift = 0.3;  // of the showers, in cells a step
+
+  double fastest_ns = 10;
+  double slowest_ns = 14.5;
+  double laggards = 0.03;  // the share of machines that take twice as long again
+  double slowdown = 1.2;   // for half of the time
+  double spell = 2;
+  double pauses = 1.14;  // a second, among all machines
+
+  double latency = 0.002;
+  double collective = 0.03;
+  double halo_ns = 200;  // for a moving cell that is sent, shared by both ends
+  double move_ns = 100;  // for a cell that changes hands, with its constants
+  double keep_ns = 30;
+  double save = 0.3;
+  double save_every = 7;
+
+  int crashes = 0;
+  double gap = 60;
+  bool in_every_pod = false;
+  double restart = 2.2;  // from a crash until its replay begins
+};
+
+}  // namespace bench::fleet

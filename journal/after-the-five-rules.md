@@ -19,7 +19,7 @@ Each passed its own tests. These showed only once they ran together:
 
 | rules | what happened | mend |
 |---|---|---|
-| own files, and the recorder of promises | its histories are named by process id, so a rollback cut them back | they have names that Polder leaves alone. The cut is still open for users' logs |
+| own files, and the recorder of promises | its histories are named by process id, so a rollback cut them back | they have names that Polder leaves alone. [A look no longer cuts](looks-cut-nothing.md) users' logs |
 | errors as sickness, and the refusal for missing notes | the refusal was tried again on another machine, where it **removed other ranks' frames** | only an input that is missing or differs is tried elsewhere |
 | leases, and MPI commands | a halt killed a command that must run to its end | commands hold no lease |
 | gaps in the terrain, and the daily cycle's tests | a wall of four cells in rough ground was refused as a dam | the scenario states `walls`. A lone building can still be refused |

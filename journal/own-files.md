@@ -25,7 +25,7 @@ A test helper hid how bad that was, because it dropped repeated rows before it c
 Pieces of 256 KiB are shared with the last save, so a log costs only its last piece. The 64 newest other files are held too if they have at most 64 KiB, since a head that is written once may get its first row after the save.
 A file that the save does not list was as the first note since has found it, or absent.
 
-Nothing is restored until the replay comes to the name. So a copy of a job leaves the original's files alone, and frames that a user has taken away stay away. `fate.cpp` then decides:
+Nothing is restored until the replay comes to the name, and [a look cuts nothing](looks-cut-nothing.md). So a copy of a job leaves the original's files alone, and frames that a user has taken away stay away. `fate.cpp` then decides:
 
 | the file | its fate |
 |---|---|

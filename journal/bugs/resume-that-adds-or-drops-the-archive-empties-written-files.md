@@ -10,6 +10,6 @@
 
 On any hosts, the way back now leaves alone each file that [the rank's save lists](../own-files.md).
 
-**Cost.** An upgraded job that writes a file before its loops is refused until that file is moved away. On several hosts a new one rightly has no notes. So if they are deleted there, a way back that clears a folder still removes other ranks' frames.
+**Cost.** An upgraded job that writes a file before its loops is refused until that file is moved away. On several hosts a new one rightly has no notes, so [a file's age now decides](../missing-notes.md) everywhere.
 
 **Test.** `tests/faults/test_resumed_files.py`.

@@ -27,6 +27,7 @@ add_library(
   compression/cell_store.cpp
   compression/packing.cpp
   files/entry_log.cpp
+  files/file_server.cpp
   files/file_stamp.cpp
   files/standard_input.cpp
   files/files.cpp

@@ -160,13 +160,7 @@ def test_several_hosts_empty_no_file_without_notes(site, reserve_ports, options)
     assert site.rows() == ROWS
 
 
-UNNOTICED = pytest.mark.xfail(strict=True, reason="several hosts do not miss their deleted notes")
-
-
-@pytest.mark.parametrize(
-    "options",
-    [pytest.param("", marks=UNNOTICED), "--accept-changed-program"],
-)
+@pytest.mark.parametrize("options", ["", "--accept-changed-program"])
 def test_several_hosts_remove_no_frame_without_notes(site, reserve_ports, options):  # noqa: F811
     results = resume_several_hosts_without_notes(site, reserve_ports, FRAMES, options)
     assert [site.rows(f"frame-{n}") for n in range(1, 7)] == [[row] for row in ROWS[2:8]]

@@ -81,7 +81,6 @@ def test_a_row_is_there_once_after_a_crash_between_its_write_and_its_close(folde
     assert sorted(rows) == [f"{step}-{rank}" for step in range(4) for rank in range(6)]
 
 
-@pytest.mark.xfail(strict=True, reason="a restart cuts back a log that it never opens again")
 def test_a_log_that_is_named_by_a_process_id_keeps_its_last_rows(folder):  # noqa: F811
     body = """
         _log = job.rank == 3 and open(f"log-{os.getpid()}", "w", 1)

@@ -72,7 +72,7 @@ void Drafts::install(const std::string& name, const Draft& draft) {
   const std::string path = shadows_.path_of(name);
   const FileStamp stamp = stamp_of(path).value_or(FileStamp());
   make_like(name, path, stamp.size, stamp.mode,
-            draft.appends ? std::optional(draft.begin) : std::nullopt);
+            draft.edits ? std::nullopt : std::optional(draft.begin));
 }
 
 void Drafts::publish(const std::string& name) {

@@ -93,9 +93,7 @@ void OrderKeeper::begin(const Plan& plan) {
   fs::remove_all(shadows_, left);
   // Under `--local`, all machines see the same files. A job with an archive outlives its folder.
   // A resume may add or drop that, so it goes on with the notes where they are.
-  context_.run.sees_all_files =
-      options_.job_directory && options_.job_directory != options_.directory;
-  if (!context_.run.sees_all_files) return;
+  if (!options_.job_directory || options_.job_directory == options_.directory) return;
   const fs::path job = fs::weakly_canonical(options_.job_directory.value_or(""));
   const auto is_in = [&](const fs::path& home) { return fs::exists(home / notebook_name(), left); };
   if (is_in(job) || (options_.archive.empty() && !is_in("."))) home_of_all_ = job;

@@ -33,6 +33,11 @@ class OwnFiles {
   void visit(const std::string& name, Use use);
   void visit_files_in(const std::string& folder);
 
+  // A file loses bytes only once the replay takes it up, which it may never do. Until then a look
+  // is shown the saved version, at the shadow's path. These are the names, and whether that is
+  // whole.
+  const std::map<std::string, bool>& shown() const { return shown_; }
+
   // What the save says of a name to which the worker has not come yet.
   const SavedFile* pending(const std::string& name) const;
   std::string later_name(const std::string& name) const;  // if this one was free
@@ -68,7 +73,9 @@ class OwnFiles {
   Fate fate_of(const std::string& name, const SavedFile& saved, Use use) const;
   void visit_on_way_back(const std::string& name, Use use);
   bool fill_shadow(const std::string& name, const SavedFile& saved);
-  void take_over(const std::string& name, Use use);
+  void take_over(const std::string& name, Use use, bool is_taken_up);
+  bool has_later_bytes(const std::string& name, const SavedFile& saved, Fate fate) const;
+  void show(const std::string& name, const SavedFile& saved);
   void restore(const std::string& name, const SavedFile& saved, Fate fate);
 
   const Run& run_;
@@ -83,6 +90,7 @@ class OwnFiles {
   std::set<std::string> decided_;
   std::set<std::string> awaited_;  // protected, until the worker is back
   std::set<std::string> taken_over_;
+  std::map<std::string, bool> shown_;
   bool has_finished_ = false;
 };
 

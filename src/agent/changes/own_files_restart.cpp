@@ -148,11 +148,12 @@ void OwnFiles::visit(const std::string& name, Use use) {
   if (worker_.is_on_way_back) return visit_on_way_back(name, use);
   const bool is_idle = pending_.contains(name) && !files_.at(name).goes_on && !is_log(name);
   if (is_idle && use == Use::kOverwrite) {
+    if (shown_.erase(name) > 0) shadows_.clear(name);
     pending_.erase(name);
     decided_.insert(name);
   } else if (!is_idle || use == Use::kContinue || (use == Use::kRead && last_change_of(name)) ||
              (notes_on(name).empty() && !stamp_of(name))) {
-    take_over(name, use);
+    take_over(name, use, use >= Use::kContinue);
   }
 }
 
@@ -175,7 +176,7 @@ void OwnFiles::visit_on_way_back(const std::string& name, Use use) {
   if (!pending_.contains(name)) return;
   const SavedFile& saved = files_.at(name);
   // A shadow would not hold its locks.
-  if (saved.is_database && !saved.appends) return take_over(name, use);
+  if (saved.is_database && !saved.appends) return take_over(name, use, true);
   if (use < Use::kContinue) return;
   // The policy goes by the notes on this disk, which may begin after the save.
   const bool is_noted = std::ranges::any_of(notes_on(name), [&](const auto& one) {
@@ -213,13 +214,38 @@ bool OwnFiles::is_taken_over(const std::string& name) const {
   return taken_over_.contains(name) && is_alone_with(name);
 }
 
-void OwnFiles::take_over(const std::string& name, Use use) {
-  const std::optional<SavedFile> known = saved_version(name);
-  if (!known) return;
+// Than the saved ones. A file that is missing or older has none, so to put it back loses nothing.
+bool OwnFiles::has_later_bytes(const std::string& name, const SavedFile& saved, Fate fate) const {
+  const std::optional<FileStamp> now = stamp_of(name);
+  if (!now || fate != Fate::kPutBack) return now && (fate == Fate::kAhead || fate == Fate::kEdited);
+  return last_change_of(name) || !saved.stamp || now->modified >= saved.stamp->modified;
+}
+
+void OwnFiles::show(const std::string& name, const SavedFile& saved) {
+  // A replay that has passed the making of a file does not make it. Hidden, it would keep its
+  // folder from being removed.
+  if (!saved.stamp && last_change_of(name).value_or(UINT64_MAX) < worker_.now.stretch)
+    return void(shown_.erase(name));
+  if (shown_.contains(name)) return;
+  shadows_.clear(name);
+  shown_[name] = !saved.stamp || fill_shadow(name, saved);
+}
+
+void OwnFiles::take_over(const std::string& name, Use use, bool is_taken_up) {
+  std::optional<SavedFile> saved = saved_version(name);
   Notebook& notebook = hooks_.notebook_for(name);
-  if (fate_of(name, *known, use) != Fate::kLeft && notebook.is_stale()) notebook.refresh();
-  const std::optional<SavedFile> saved = saved_version(name);
-  const Fate fate = saved ? fate_of(name, *saved, use) : Fate::kLeft;
+  Fate fate = saved ? fate_of(name, *saved, use) : Fate::kLeft;
+  if (fate != Fate::kLeft && notebook.is_stale()) {
+    notebook.refresh();
+    saved = saved_version(name);
+    fate = saved ? fate_of(name, *saved, use) : Fate::kLeft;
+  }
+  if (!is_taken_up && saved && !shadows_.all().contains(name) &&
+      has_later_bytes(name, *saved, fate))
+    return show(name, *saved);
+  // A draft goes on in the copy, which a reader may have open.
+  if (shown_.erase(name) > 0 && fate != Fate::kAhead && fate != Fate::kEdited) shadows_.clear(name);
+  if (!saved) return;
   if (fate == Fate::kLost ? use == Use::kLook : fate == Fate::kLeft && use < Use::kContinue) return;
   if (fate == Fate::kLost && use != Use::kOverwrite && !run_.accepts_incomplete_save) {
     throw UsageError(fmt::format(
@@ -230,7 +256,7 @@ void OwnFiles::take_over(const std::string& name, Use use) {
   }
   pending_.erase(name);
   decided_.insert(name);
-  if (!saved || fate == Fate::kLeft || fate == Fate::kLost) return;
+  if (fate == Fate::kLeft || fate == Fate::kLost) return;
   if (!saved->is_shared) taken_over_.insert(name);
 
   // Each name of a rotation may hold the bytes of the one before it.
@@ -242,9 +268,9 @@ void OwnFiles::take_over(const std::string& name, Use use) {
       (note.renamed_to.contains(other) ? targets : sources).insert(other);
   }
   if (!is_log(name)) targets = sources = {};
-  for (const std::string& source : sources) take_over(source, Use::kLook);
+  for (const std::string& source : sources) take_over(source, Use::kLook, is_taken_up);
   restore(name, *saved, fate);
-  for (const std::string& target : targets) take_over(target, Use::kLook);
+  for (const std::string& target : targets) take_over(target, Use::kLook, is_taken_up);
 }
 
 void OwnFiles::restore(const std::string& name, const SavedFile& saved, Fate fate) {
@@ -262,8 +288,10 @@ void OwnFiles::restore(const std::string& name, const SavedFile& saved, Fate fat
   }
   if (fate != Fate::kAsSaved) {
     // What this rank has rotated or edited since the save, it writes again.
-    const bool is_own_doing = policy_for(name).is_emptied_again(name) ||
-                              (!appends && (last_change_of(name) || shadows_.all().contains(name)));
+    const bool is_own_doing =
+        fate != Fate::kAhead &&
+        (policy_for(name).is_emptied_again(name) ||
+         (!appends && (last_change_of(name) || shadows_.all().contains(name))));
     const std::uint64_t kept_from = saved.is_beginning_of(name) ? saved.size() : 0;
     const std::string staged = shadow + ".saved";
     if (saved.stamp && saved.is_whole()) saved.write_to(staged);
@@ -279,7 +307,7 @@ void OwnFiles::restore(const std::string& name, const SavedFile& saved, Fate fat
 void OwnFiles::begin_stretch() {
   drafts_.begin_stretch();
   if (worker_.is_on_way_back) return;
-  for (const std::string& name : std::exchange(awaited_, {})) take_over(name, Use::kLook);
+  for (const std::string& name : std::exchange(awaited_, {})) take_over(name, Use::kLook, true);
 }
 
 }  // namespace polder::changes

@@ -297,26 +297,6 @@ bool ReplayPolicy::is_taken_back(const Notes& notes) const {
   });
 }
 
-// A new host rightly has none. But an upgrade is attended, and 0.4.0 kept none anywhere.
-bool ReplayPolicy::expects_notes_on(const std::string& name) const {
-  const bool may_be_upgrade = run_.may_differ && worker_.view == ViewNumber{};
-  return worker_.is_on_way_back && (run_.sees_all_files || may_be_upgrade) &&
-         run_.origins.front().stretch > 0 && notebook_.notes_on(name).empty();
-}
-
-// A program that clears a folder also meets what its user has put there since.
-bool ReplayPolicy::lacks_notes_for(const std::string& name, Kind kind) const {
-  if (!replaces(kind) || !expects_notes_on(name)) return false;
-  const auto has_earlier_write = [&](const auto& entry) {
-    return any(entry.second, [&](const Author& author, const Note& note) {
-      return author.run != run_.id && note.has_written;
-    });
-  };
-  const std::optional<Found> file = files_.at(name);
-  return file && file->is_file && file->size > 0 &&
-         (kind == Kind::kReplace || std::ranges::none_of(notebook_.all(), has_earlier_write));
-}
-
 Verdict ReplayPolicy::verdict_on(const std::string& name, Kind kind) const {
   using enum Verdict;
   const Notes& notes = notebook_.notes_on(name);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "agent/changes/note.hpp"
+#include "os/files/time_stamps.hpp"
 
 namespace polder::changes {
 
@@ -41,7 +42,6 @@ struct Run {
   bool may_differ = false;      // from the earlier runs, in its program or inputs
   bool accepts_incomplete_save = false;
   bool resumes_a_halt = false;  // as in Plan
-  bool sees_all_files = false;  // of the earlier runs, on every machine
   bool is_protected = true;
   std::vector<std::string> unprotected;  // as for is_unprotected()
 };
@@ -55,6 +55,7 @@ struct Execution {
   bool is_on_way_back = false;  // to `start`, which `now` then equals
   bool is_in_loop = false;
   bool has_observed = false;  // afresh, so that it may differ from every earlier one
+  FileTime job_began;         // or long before, if the save does not say
 };
 
 enum class Verdict : std::uint8_t {
@@ -75,11 +76,6 @@ class ReplayPolicy {
   bool is_repeat(const std::string& name) const;
 
   bool is_taken_back(const Notes& notes) const;
-
-  // A way back only repeats changes. Whether this name has no note although it should, and
-  // whether the change would then destroy bytes of which nothing is known.
-  bool expects_notes_on(const std::string& name) const;
-  bool lacks_notes_for(const std::string& name, Kind kind) const;
 
   // Whether a later change stands, and would be lost if this one were made after it.
   bool is_outdone(const std::string& name, Kind kind) const;

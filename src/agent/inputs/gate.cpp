@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::size_t kMaxHints = 16;
 const SpaceId kOwnFiles = space_id(SpaceKind::kInputs, 1);
+const SpaceId kBeginning = space_id(SpaceKind::kInputs, 2);
 
 std::string appended(const char* variable, const std::string& item) {
   const char* before = std::getenv(variable);
@@ -105,9 +106,14 @@ void Gate::admit(to_worker::Start& start, const Status& status,
   server_.fence().note_worker_start();
   renew(status.lease);
   auto files = start.state ? start.state->extract(kOwnFiles) : Snapshot::node_type();
-  if (const auto admission = changes::prepare_worker(start.rank, shape_, status, variables)) {
+  auto began = start.state ? start.state->extract(kBeginning) : Snapshot::node_type();
+  if (auto admission = changes::prepare_worker(start.rank, shape_, status, variables)) {
     if (files) admission->files->put(0, std::move(files.mapped()));
-    own_files_[start.rank] = admission->files;
+    FileTime& job_began = admission->execution.job_began;
+    if (admission->execution.start.stretch == 0) job_began = started_;
+    if (began) job_began = decode<FileTime>(chars_in(to_bytes(began.mapped().at(0).pages)));
+    kept_[start.rank] = {admission->files,
+                         {{.pages = to_blob(bytes_in(encode(job_began).header))}}};
     asio::post(server_loop_, [=, this] { server_.order().admit(*admission); });
   }
   prepare(start);
@@ -122,7 +128,8 @@ void Gate::pass(Input from_workers) {
     ended->has_lapsed = !ended->success && server_.fence().has_killed();
   tell_of_changes();
   if (auto* saved = said<from_worker::Saved>(from_workers)) {
-    const auto& queue = own_files_[std::get<input::WorkerSaid>(from_workers).rank];
+    const auto& [queue, began] = kept_[std::get<input::WorkerSaid>(from_workers).rank];
+    if (!began.empty()) saved->state[kBeginning] = began;
     if (Chain files = queue ? queue->at(saved->position.ordinal()) : Chain(); !files.empty())
       saved->state[kOwnFiles] = std::move(files);
   }

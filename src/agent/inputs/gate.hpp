@@ -72,7 +72,9 @@ class Gate {
   std::uint64_t audits_asked_ = 0;
   std::uint64_t audits_done_ = 0;
   Chain saved_;  // as of the last audit
-  std::map<Rank, std::shared_ptr<changes::SavedFilesQueue>> own_files_;
+  // What each save of a rank gets: its files, and when its job began.
+  std::map<Rank, std::pair<std::shared_ptr<changes::SavedFilesQueue>, Chain>> kept_;
+  FileTime started_ = FileTime::clock::now();
   std::optional<from_worker::Fail> failure_;
   bool has_passed_on_a_round_ = false;
   std::set<std::string> hints_;

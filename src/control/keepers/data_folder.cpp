@@ -2,12 +2,11 @@
 
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <cstdint>
+
+#include "os/files/file_server.hpp"
 
 namespace polder::control {
 namespace {
@@ -15,15 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uintmax_t kLeastRoomBytes = std::uintmax_t{1} << 30;
-
-bool is_on_a_file_server(const fs::path& folder) {
-  // NFS, Lustre, GPFS, BeeGFS, PanFS, Ceph, and two versions of SMB.
-  constexpr std::array<std::uint32_t, 8> kTypes{0x6969,     0x0bd00bd0, 0x47504653, 0x19830326,
-                                                0xaad7aaea, 0x00c36400, 0xff534d42, 0xfe534d42};
-  struct statfs system {};
-  return ::statfs(folder.c_str(), &system) == 0 &&
-         std::ranges::count(kTypes, static_cast<std::uint32_t>(system.f_type)) > 0;
-}
 
 bool make_private_folder(const fs::path& folder) {
   ::mkdir(folder.c_str(), S_IRWXU);

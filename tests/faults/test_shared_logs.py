@@ -1,4 +1,4 @@
-"""A log of several ranks that is held open or rotated fails a calm run, with remedies that work."""
+"""A log of several ranks ends with a calm run's rows, or is refused with remedies that work."""
 
 import random
 
@@ -6,6 +6,7 @@ import pytest
 
 from faults.test_held_by_libraries import calmly  # noqa: F401
 from faults.test_shared_files import folder  # noqa: F401
+from local_cluster import wait_until
 
 ROW = 'f"{step.number}-{job.rank}\\n"'
 HELD = f"""
@@ -65,20 +66,156 @@ def test_each_remedy_has_each_row_once_after_a_crash(folder, body):  # noqa: F81
     assert sorted(rows) == [f"{step}-{rank}" for step in range(8) for rank in range(6)]
 
 
-@pytest.mark.xfail(strict=True, reason="an append counts only once its file is closed")
-def test_a_row_is_there_once_after_a_crash_between_its_write_and_its_close(folder):  # noqa: F811
+# Each adds a row in its own way, and calls `then` before it closes the log.
+WAYS = """
+    import ctypes
+
+    def descriptor(row, then=str):
+        with open("log", "a", 1) as log:
+            log.write(row)
+            then()
+
+    def stream(row, then=None):
+        c = ctypes.CDLL(None)
+        c.fopen.restype = ctypes.c_void_p
+        log = ctypes.c_void_p(c.fopen(b"log", b"a"))
+        c.fputs(row.encode(), log)
+        then and (c.fflush(log), then())
+        c.fclose(log)
+
+    def command(row, then=str):
+        subprocess.run(f"exec printf '{row}' >>log", shell=True, check=True)
+        then()
+
+    def seek(row, then=str):
+        with open(os.open("log", os.O_WRONLY | os.O_CREAT), "w", 1) as log:
+            log.seek(0, os.SEEK_END)
+            log.write(row)
+            then()
+"""
+
+
+def rows_of(steps):
+    return [f"{step}-{rank}" for step in range(steps) for rank in range(6)]
+
+
+@pytest.mark.parametrize("way", ["descriptor", "stream", "command"])
+def test_a_row_is_there_once_after_a_crash_between_its_write_and_its_close(
+    folder, way  # noqa: F811
+):
     body = f"""
-        for step in job.supersteps(4):
-            with open("log", "a", 1) as _log:
-                _log.write({ROW})
-                (step.number, job.rank) == (2, 3) and gate("close")
+    for step in job.supersteps(6):
+        {way}("same\\n", lambda: (step.number, job.rank) == (4, 3) and gate("close"))
+        {way}({ROW})
     """
-    folder.start(body)
+    job = folder.start(WAYS + body, save_every=3)
     folder.await_gate("close", ranks=1)
-    folder.crash(rank=3)
+    job.wait_for(lambda now: now["saved"] == 3)
+    folder.crash(rank=3, awaits_rollback=False)
     folder.open("close")
-    rows = folder.finish()["log"].split()
-    assert sorted(rows) == [f"{step}-{rank}" for step in range(4) for rank in range(6)]
+    assert sorted(folder.finish()["log"].split()) == rows_of(6) + ["same"] * 36
+
+
+def test_so_is_a_row_that_was_added_by_a_seek(folder):  # noqa: F811
+    body = """
+    for step in job.supersteps(6):
+        if job.rank == step.number % 2 * 3:
+            seek(str(step.number), lambda: step.number == 3 and gate("close"))
+    """
+    folder.start(WAYS + body, save_every=2)
+    folder.await_gate("close", ranks=1)
+    folder.crash(rank=3, awaits_rollback=False)
+    folder.open("close")
+    assert folder.finish()["log"] == "012345"
+
+
+@pytest.mark.parametrize("way", ["descriptor", "stream"])
+def test_a_crash_before_the_write_takes_no_other_pod_back(folder, way):  # noqa: F811
+    body = f"""
+    for step in job.supersteps(4):
+        if job.rank == 3:
+            with open("log", "a") as _log:
+                _log.write({ROW})
+                step.number == 2 and (Path("../opened").touch(), gate("close"))
+        else:
+            step.number == 2 and gate("opened")
+            {way}({ROW})
+            step.number == 2 and gate("close")
+    """
+    folder.start(WAYS + body)
+    folder.await_gate("close")
+    folder.crash(rank=3)
+    folder.await_gate("close", ranks=9)
+    folder.open("close")
+    assert sorted(folder.finish()["log"].split()) == rows_of(4)
+    assert not folder.causes_of_going_back()
+
+
+def go_back_by_an_edit(folder, body, at_gate=6, meanwhile=str):  # noqa: F811
+    """The rows since the job save rest on an edit, which is then undone."""
+    terrain = folder.path / "terrain"
+    terrain.write_bytes(b"r" * (5 << 20))
+    opening = """
+    job.input("../terrain")
+    _terrain = os.open("../terrain", os.O_RDONLY)
+
+    def level():
+        return "w" if os.path.exists("../edited") else os.pread(_terrain, 1, 0).decode()
+    """
+    job = folder.start(WAYS + opening + body, save_every=3)
+    folder.await_gate("edited", ranks=at_gate)
+    job.wait_for(lambda now: now["saved"] == 3)
+    folder.open("edited")
+    folder.await_gate("go", ranks=at_gate)
+    meanwhile()
+    (folder.path / "edited").rename(folder.path / "undone")
+    terrain.touch()
+    wait_until(folder.causes_of_going_back, "all pods to go back")
+    wait_until(lambda: sum(one["kind"] == "plan" for one in job.events()) > 1, "the next run")
+    folder.open("go")
+    return folder.finish()
+
+
+AWAITS_EDIT = 'step.number == 4 and not os.path.exists("../undone") and gate("edited")'
+
+
+@pytest.mark.parametrize("way", ["descriptor", "stream", "command"])
+def test_going_back_leaves_a_calm_runs_rows_and_those_of_others(folder, way):  # noqa: F811
+    body = f"""
+    for step in job.supersteps(6):
+        {AWAITS_EDIT}
+        {way}(level() + {ROW})
+        level() == "w" and write("alarms", "too high", "a")
+        step.number == 5 and gate("go")
+    """
+    log = folder.path / "out/log"
+    log.write_text("before\n")
+
+    def add_a_row():
+        with log.open("a") as file:
+            file.write("foreign\n")
+
+    files = go_back_by_an_edit(folder, body, meanwhile=add_a_row)
+    rows, displaced = files["log"].split(), files[".polder-displaced-log"].split()
+    assert sorted({*rows} - {"foreign"}) == ["before", *(f"r{row}" for row in rows_of(6))]
+    assert len(rows) == len({*rows}) and "w5-0" in displaced and files["alarms"] == ""
+    # Nobody hears a command's end, so a row that comes before the next boundary may be its.
+    assert "foreign" in (displaced if way == "command" else rows)
+
+
+def test_going_back_keeps_a_saved_row_that_came_after_later_ones(folder):  # noqa: F811
+    body = f"""
+    for step in job.supersteps(6):
+        {AWAITS_EDIT}
+        step.arrive()
+        while (step.number, job.rank) == (2, 3) and "3-0" not in Path("log").read_text():
+            time.sleep(0.01)
+        descriptor(level() + {ROW})
+        step.wait()
+        step.number == 5 and gate("go")
+    """
+    rows = go_back_by_an_edit(folder, body)["log"].split()
+    assert sorted(rows) == [f"r{row}" for row in rows_of(6)]
 
 
 def test_a_log_that_is_named_by_a_process_id_keeps_its_last_rows(folder):  # noqa: F811

@@ -176,7 +176,7 @@ OF_ONE_RANK = ["table", "late_log", "held_rotated_log"]
 REFUSED = {"shared.held_log", "shared.rotated_log"}
 # These meet known issues on those disks, and are drawn only if they are asked for by name.
 LEFT_OUT = {
-    "shared": {"shared.log", "shared.command_log", "shared.checked_last_frames"},
+    "shared": {"shared.checked_last_frames"},
     "unshared": {"own.last_frames", "own.checked_last_frames"},
 }
 

@@ -27,6 +27,8 @@ std::uint64_t end_of_common_bytes(const std::string& one, const std::string& oth
   return from;
 }
 
+}  // namespace
+
 void append_bytes(const std::string& source, std::uint64_t from, std::uint64_t to,
                   const std::string& file) {
   const std::string what = "cannot write " + file;
@@ -37,7 +39,13 @@ void append_bytes(const std::string& source, std::uint64_t from, std::uint64_t t
   checked(::close(out.release()), what);
 }
 
-}  // namespace
+std::string displace(const std::string& name, std::uint64_t from, std::uint64_t to) {
+  const fs::path path = name;
+  const fs::path kept = path.parent_path() / (".polder-displaced-" + path.filename().native());
+  append_bytes(name, from, to, kept);
+  ::chmod(kept.c_str(), (stamp_of(name).value_or(FileStamp()).mode | S_IWUSR) & ALLPERMS);
+  return kept;
+}
 
 std::uint64_t size_on_disk(const std::string& file) {
   return fresh_stamp_of(file).value_or(FileStamp()).size;
@@ -49,11 +57,7 @@ void make_like(const std::string& name, const std::string& source, std::uint64_t
   const std::optional<FileStamp> now = fresh_stamp_of(name);
   const std::uint64_t same = source == name ? size : end_of_common_bytes(name, source, 0, size);
   if (now) mode = now->mode;
-  if (now && same < now->size && kept_from) {
-    const fs::path kept = path.parent_path() / (".polder-displaced-" + path.filename().native());
-    append_bytes(name, std::min(*kept_from, same), now->size, kept);
-    ::chmod(kept.c_str(), (mode | S_IWUSR) & ALLPERMS);
-  }
+  if (now && same < now->size && kept_from) displace(name, std::min(*kept_from, same), now->size);
   if (!stamp_of(source)) return void(fs::remove(name));
   if (now && same == size && same == now->size) return;
   fs::create_directories(path.parent_path());

@@ -10,9 +10,15 @@ namespace polder::changes {
 
 std::uint64_t size_on_disk(const std::string& file);
 
+void append_bytes(const std::string& source, std::uint64_t from, std::uint64_t to,
+                  const std::string& file);
+
+// Adds those bytes to a hidden file beside this one, and returns its name.
+std::string displace(const std::string& name, std::uint64_t from, std::uint64_t to);
+
 // Gives the file the first bytes of the source, or removes it if that is missing. It works in
 // place, so the file keeps its mode, its links and its readers. If it loses bytes, those from
-// `kept_from` on are added to a hidden file beside it.
+// `kept_from` on are displaced.
 void make_like(const std::string& name, const std::string& source, std::uint64_t size, mode_t mode,
                std::optional<std::uint64_t> kept_from);
 

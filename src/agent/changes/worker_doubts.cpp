@@ -47,10 +47,42 @@ void WorkerChanges::require_notes_to_bear_a_fresh_value() {
   take_up(context_.notebook_for(std::filesystem::current_path(removed) / "."));
   for (const Notebook* const notebook : taken_up_) {
     for (const auto& [name, notes] : notebook->all()) {
+      require_no_half_append(name);
       const std::uint64_t appends = appends_.contains(name) ? appends_.at(name) : 0;
       if (policy_in(*notebook).rests_on_lost_value(name, appends))
         throw MustGoBack(
             fmt::format("{} was written with an observed value that a crash has lost", name), true);
+    }
+  }
+}
+
+LogBook WorkerChanges::book_of(const std::string& name) const {
+  return {context_.run, execution_, context_.notebook_for(name), name};
+}
+
+void WorkerChanges::require_no_half_append(const std::string& name) {
+  if (!has_started_again() || execution_.is_on_way_back || name.empty() ||
+      changed_.contains(name) || own_.is_taken_over(name) || checked_logs_.contains(name))
+    return;
+  const LogBook book = book_of(name);
+  if (!book.exists()) return;
+  checked_logs_.insert(name);
+  if (book.has_half_append())
+    throw MustGoBack(fmt::format("a worker died as it added to the shared log {}", name), true);
+}
+
+// This run may have had no reason to write what the last one has. If the job has been copied, the
+// original's logs have no book under their names.
+void WorkerChanges::cut_back_unused_logs() {
+  if (!context_.run.may_differ || !has_started_again()) return;
+  std::error_code removed;
+  std::set<Notebook*> notebooks = taken_up_;
+  notebooks.insert(&context_.notebook_for(std::filesystem::current_path(removed) / "."));
+  for (Notebook* const notebook : notebooks) {
+    if (!notebook->is_read_since(started_)) notebook->refresh();
+    for (const auto& [name, notes] : notebook->all()) {
+      if (!name.empty() && notes.size() > 1 && book_of(name).exists())
+        book_of(name).cut_back(false);
     }
   }
 }

@@ -21,10 +21,17 @@ int duplicate_in_order(int descriptor, int number, int (*duplicate)(int, int)); 
 // Leaves errno alone unless a write fails. None if nothing is left out.
 std::optional<ssize_t> write_in_part(int descriptor, Pieces pieces, off_t offset);
 
+// Around a write, so that the closing can tell where the appended bytes lie. Both keep errno.
+bool follows_append(int descriptor, off_t offset);
+void note_append(int descriptor, ssize_t count);
+
 // `call` writes all the pieces.
 ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) {
   if (const std::optional<ssize_t> count = write_in_part(descriptor, pieces, offset)) return *count;
-  return call();
+  const bool is_followed = follows_append(descriptor, offset);
+  const ssize_t count = call();
+  if (is_followed) note_append(descriptor, count);
+  return count;
 }
 
 void note_unheard_edits(int descriptor);  // before a mapping or a stream of C may write there

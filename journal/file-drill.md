@@ -38,12 +38,11 @@ The first three are mended. These still meet known issues, and are left out:
 
 | what | why |
 |---|---|
-| a log that several ranks open for each row, or add to by a command | a fault between a row's flush and its close doubles that row, with status 0. That was seen for the first, and the second is the same race |
 | removing another rank's older frame, and checking the result | a replay finds it gone |
 | removing older frames on unshared disks | `--collect` took a moved rank's removal for somebody else's |
 | a touched input on unshared disks | in 2 of the last 4 such seeds, going back after a move ended with status 1: "no note of what it holds" for a log that is emptied before the loops, and a false race of a rotated log |
 
-`--file-habits` draws the first three kinds all the same.
+`--file-habits` draws the first two kinds all the same. Logs of several ranks were left out too, until they [got a book](shared-logs.md).
 
 One of the first eight seeds once had not ended after 70 s. Its cause is not known.
 

@@ -53,8 +53,7 @@ So the entry counts the times since a new job save. The fifth is an ordinary hal
 
 A program whose pods map separate parts of one file stays right, but loses promise 4, also in a drain. A calm job asks its agent once more for each mapping and each stream of C that writes in place, and once for its first observed value.
 
-Going back cuts no log that several ranks append to. After a lost value or an edited input, such a log keeps the rows that were written from it, and gets all rows since the job save again. So it does in any resume that may differ.
-A rank's own log is put back as the save had it.
+A rank's own log is put back as the save had it, and one of several ranks is [cut by its book](shared-logs.md).
 
 ## Appends behind closed boundaries
 

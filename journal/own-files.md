@@ -61,7 +61,7 @@ Notes of format 3 still give a held log's size at the save, from their tally. A 
 
 ## What remains
 
-A shared log gets a row twice if its writer dies between the `write` and the `close`. The tally covered most of that moment. To look for the row in the log was rejected again, since another rank may have written an equal one, and a lost row is worse.
+Without the tally, a shared log got a row twice if its writer died between the `write` and the `close`. [Its book](shared-logs.md) has ended that.
 Another job's lines in a log that a rank holds open move to the displaced version at a restart. The descriptor's place would show only those that come after the rank's last line, and a log that is then left to the notes would get its own lines twice.
 A table that stays open and is edited in place is not put back while its disk has it. Nothing tells how far the earlier execution came, so a draft would have no end, and without one other pods would see it go back.
 A Fortran unit that only an earlier superstep has opened still fails the restart by name. The save cannot hold the specifiers of its `open`, and to connect it without them would change its records silently.

@@ -157,7 +157,7 @@ def test_a_replay_does_not_trust_notes_that_rest_on_a_lost_value(folder):  # noq
     folder.await_gate("write", ranks=2)
     folder.open("write")
     folder.open("go")
-    assert folder.finish() == {"table": "-1"}
+    assert folder.finish() == {"table": "-1", ".polder-displaced-table": "-0"}
     assert "an observed value that a crash has lost" in folder.causes_of_going_back()[0]
 
 

@@ -107,7 +107,7 @@ bool LogBook::has_half_append() const {
   const auto has_been_here = [&](const auto& one) {
     return one.first.rank == worker_.rank && one.second.last.stretch >= worker_.now.stretch;
   };
-  if (std::ranges::none_of(notebook_.notes_on(name_), has_been_here)) return false;
+  if (std::ranges::none_of(notebook_.notes_on(name_), has_been_here) || !exists()) return false;
   notebook_.refresh();
   if (!is_shared_log(true)) return false;
   const std::vector<LogRecord> known = records();

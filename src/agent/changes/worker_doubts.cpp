@@ -60,14 +60,9 @@ LogBook WorkerChanges::book_of(const std::string& name) const {
   return {context_.run, execution_, context_.notebook_for(name), name};
 }
 
-void WorkerChanges::require_no_half_append(const std::string& name) {
-  if (!has_started_again() || execution_.is_on_way_back || name.empty() ||
-      changed_.contains(name) || own_.is_taken_over(name) || checked_logs_.contains(name))
-    return;
-  const LogBook book = book_of(name);
-  if (!book.exists()) return;
-  checked_logs_.insert(name);
-  if (book.has_half_append())
+void WorkerChanges::require_no_half_append(const std::string& name) const {
+  if (!name.empty() && !changed_.contains(name) && !own_.is_taken_over(name) &&
+      book_of(name).has_half_append())
     throw MustGoBack(fmt::format("a worker died as it added to the shared log {}", name), true);
 }
 

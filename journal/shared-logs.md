@@ -1,0 +1,58 @@
+# A book tells whose rows a shared log holds
+
+## The problem
+
+A log that several ranks append to had two wrong answers with status 0.
+
+- An append counted once its file was closed. A worker that died between the `write` and the `close` added its row again. The [drill](file-drill.md) found that, and had to leave such logs out.
+- When [all pods went back](going-back.md) after a lost value or an edited input, the log kept the rows that rested on it, and got all rows since the save again.
+
+Both lacked one fact: which bytes of the log an opening has written.
+
+## Options
+
+All but the last were judged on paper.
+
+| option | verdict |
+|---|---|
+| look for the row in the log | Another rank may have written an equal one, and a lost row is worse than a double one. |
+| note each write beforehand, under a lock that orders appends | It misses what the C library and commands write, as the deleted tally did. A paused host would hold the lock, and every calm append would queue for it. It does nothing for going back. |
+| every append goes to a shadow, and the agent adds it at the close | Exact for any writer. But the first rank cannot know that its log will be shared, so every log would lag, and a program's own `flock` would lock a private file. |
+| cut the log to the least size that an opening after the save has found | The notes have that size only for the saves that the writer took itself, and not for one that a resumed run takes as it catches up. Behind a closed or split boundary, a saved row may come after a later one, and would be lost. |
+| make every boundary with a save a full barrier | It costs all programs, and leaves the split boundary and the first problem. |
+| cut in every resume | Simpler, but readers would see the log go back, and each power cut would leave a displaced copy. |
+| **a book of openings beside the notes, with no lock for appends** | Chosen. |
+
+## The design
+
+`log_book.cpp` is the rule's home, and `spans.cpp` its pure part. The agent appends a record of 64 bytes before an opening, and one after its close. They give a *span* of the log.
+A span is *exact* if the preloaded library has heard all writes, and they lie side by side. It learns that from the descriptor's place, which any unheard write moves. A stream of C counts if only `fclose` flushes it.
+Any other span reaches from the size at the opening to that at the close, so others' bytes may lie in it.
+
+| when | then |
+|---|---|
+| a replay finds an opening of its rank that was never closed | If exact spans of others cover all bytes since, it had not written, and the replay goes on. Otherwise all pods go back. |
+| a run may differ from the last, as it does after that | The first worker at the log takes out every span from beyond the save, and keeps those bytes in a displaced copy. Saved rows that came late close up. So do bytes in no span, which are somebody else's. |
+| two spans from both sides of the save overlap, and neither is exact | The job fails by name, and leaves the log as it is. |
+
+A log that the new run never opens is cut as the job finishes, since its rows may have come from the lost value alone.
+The cut holds a lock on the book. What it takes out and puts back is synced first, so the next worker can finish it after a crash.
+
+No event is needed for a log that is emptied or shortened. Each record has the log's size, and how many records were there before that was taken. Those earlier spans end at that size.
+
+## Costs
+
+A death between a write and its close now costs promise 4. So does one with the log open while others add to it by a command, a seek or a flushed stream of C. To leave out just the written part would need an exact span of a dead process.
+A calm opening costs its agent two more small writes, with no sync, and no further question. A write to a log that was opened in this superstep costs two `lseek` calls. Neither was timed.
+
+## Wrong guesses
+
+- We took the size at the save for enough, until we read how split and closed boundaries let ranks pass a save. A test with `arrive` now puts a saved row behind a later one.
+- We first meant to keep the spans in the notes. Every agent holds those in memory and rewrites them, so a long job would have paid for each row again and again.
+
+## What remains
+
+- Openings for which neither a note nor a record could be written look like somebody else's, so their rows can come twice when all pods go back. So can rows that outlive their unsynced records in a real power cut.
+- Without a book, as after an upgrade or a move of the log, the cut goes by the sizes in the notes. A late saved row then moves to the displaced copy.
+- A worker that finds its dead opening reads the whole book.
+- None of this has run on NFS, where concurrent appends are not safe for the log itself.

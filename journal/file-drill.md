@@ -44,6 +44,11 @@ The first three are mended. These still meet known issues, and are left out:
 
 `--file-habits` draws the first two kinds all the same. Logs of several ranks were left out too, until they [got a book](shared-logs.md).
 
+Seed 5 ended with a false race of one rank's two versions in 6 of 42 runs, and the drill took that for an expected failure. A list of all offers showed why.
+A resume wrote a file's saved bytes again, and the agent was killed before it had posted the notice. Such a touch may be a tool's, so it counts in the new run. But the sender inferred it from the file's stamp, which names no view, so no replay could take it back.
+The stamp also made a touch of each file that had stayed open before all pods went back. The manifest now notes each touch with the view in which it was seen. After that, 28 of 28 runs passed.
+To ignore touches while no tool runs would have been shorter, but a tool in the background that repeats old bytes would then lose unseen.
+
 One of the first eight seeds once had not ended after 70 s. Its cause is not known.
 
 ## Wrong guesses

@@ -237,8 +237,6 @@ def test_status_0_means_the_bytes_of_a_serial_run(seed, language, disks, site, s
     if result.status == 1 and any(habit in last_line for habit in REFUSED):
         assert "--unprotected" in last_line
         return
-    if result.status == 1 and disks == "unshared" and "with no boundary between" in last_line:
-        pytest.xfail("after a move, --collect can take one rank's two versions for a race")
     assert result.status == 0, last_line
     wanted, names = files_after(plan)
     found = {

@@ -560,6 +560,49 @@ TEST_F(TwoHostsTest, AToolThatRepeatsTheBytesOfAnEarlierRunStillRaces) {
   EXPECT_THAT(collected(), ElementsAre(".polder-raced-1-file", "file"));
 }
 
+// The agent died with its notice of a replay's first write, and its host came back as a spare.
+TEST_F(TwoHostsTest, ATouchIsTakenBackWithItsView) {
+  const auto enter_view = [&](const fs::path& host, unsigned view, results::Batch batch = {}) {
+    order_.collect = host;
+    batch.add(results::Stay{MachineId{view + 1}, 1, "", job_.run, Pod{}, ViewNumber{view}});
+    manifest().await_entry(post_batch(manifest().inbox(), batch), job_.run);
+  };
+  write_on(there_, "saved", 3);
+  begin_run(1);
+  enter_view(there_, 0);
+  write(there_ / "file", "saved");
+  enter_view(there_, 0);
+
+  order_.collect = other_;
+  take_baseline(site_of(order_));
+  write(other_ / "file", "last");
+  results::Batch batch;
+  batch.add(fs::canonical(other_ / "file"), {{job_.run, {{Pod{}, ViewNumber{1}}}, {5}}});
+  enter_view(other_, 1, batch);
+  collect();
+  enter_view(there_, 2);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(here_ / "file"), "last");
+}
+
+// All pods have gone back within one launch, and nothing has touched the file since.
+TEST_F(TwoHostsTest, AFileThatStayedOpenInAnEarlierRunIsNoRival) {
+  write(there_ / "file", "opened");
+  results::Batch batch;
+  batch.add(fs::canonical(there_ / "file"), {{job_.run, {}, {3}}});
+  seal(batch, site_of(order_));
+  write(there_ / "file", "opened, and grown");
+  post_batch(manifest().inbox(), batch);
+  collect();
+  ++job_.run;
+  write_on(other_, "last", 5);
+  order_.collect = there_;
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(here_ / "file"), "last");
+}
+
 TEST_F(TwoHostsTest, ACopyOfAFolderIsOrderedByItsPlaces) {
   write_on(there_, "first", 1);
   fs::copy(there_, other_, fs::copy_options::recursive);

@@ -47,7 +47,13 @@ struct Manifest {
   Baseline foreign;                               // as of the first launch, but for its files
   std::map<std::string, std::string> unreadable;  // where entries may be lacking: why
   Arrivals arrivals;                              // of runs without `--collect`
-  POLDER_FIELDS(serial, folder, launch, run, entries, stays, foreign, unreadable, arrivals)
+  std::map<std::string, Place> touches;  // where an earlier run's entry may have been written again
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(serial, folder, launch, run, entries, stays, foreign, unreadable, arrivals);
+    unless_older(archive, touches);
+  }
 };
 
 // A collected folder, as one launch sees it.

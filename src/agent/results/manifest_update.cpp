@@ -291,6 +291,11 @@ void ManifestUpdate::enter(const ListedFile& file) {
   }
   if (visit && (!entry.is_sealed || entry.place.is_open_ended) && precedes(entry.place, *visit))
     entry.place = *visit;
+  if (!entry.place.is_open_ended || entry.place.run >= manifest_.run) {
+    manifest_.touches.erase(file.name);
+  } else if (!old || !file.stamp.may_have_same_bytes(old->stamp)) {
+    manifest_.touches[file.name] = unheard_;
+  }
   const bool is_same = old && old->digest == entry.digest && old->state == entry.state;
   if (is_same && old->place == entry.place && old->rights == entry.rights) {
     entry.serial = old->serial;

@@ -12,6 +12,15 @@
 
 namespace polder::results {
 
+// For the last fields of a file, which an earlier release did not write.
+template <class Archive>
+void unless_older(Archive& archive, auto& field) {
+  if constexpr (Archive::is_loading::value) {
+    if (archive.at_end()) return;
+  }
+  archive(field);
+}
+
 struct Notice {
   Place place;
   std::optional<FileStamp> left;  // as the job left the file, if no manifest was kept then
@@ -39,14 +48,8 @@ struct Batch {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(notices, stays, arrivals, visits, is_last);
-    const auto unless_older = [&](auto& field) {  // releases' batches end early
-      if constexpr (Archive::is_loading::value) {
-        if (archive.at_end()) return;
-      }
-      archive(field);
-    };
-    unless_older(fates);
-    unless_older(custody);
+    unless_older(archive, fates);
+    unless_older(archive, custody);
   }
 };
 

@@ -202,7 +202,7 @@ PartReceipt FileReceiver::receive(const FilePart& part) {
   try {
     if (part.offset == 0) begin_draft(part);
     append(part);
-    if (part.completes) install(part, *part.completes);
+    if (part.completes) install(part);
   } catch (const std::runtime_error& error) {
     refusal_ = error.what();
   }
@@ -260,7 +260,9 @@ void FileReceiver::append(const FilePart& part) {
 }
 
 // The file comes before its entry. After a crash between the two, its next offer finds it current.
-void FileReceiver::install(const FilePart& part, const Version& version) {
+void FileReceiver::install(const FilePart& part) {
+  Version version = part.completes.value_or(Version());
+  version.touch = part.touch;
   fs::last_write_time(draft_, std::chrono::file_clock::from_sys(part.modified));
   checked(::fsync(file_.get()), "cannot write " + (folder_ / part.name).string());
   const FileStamp stamp = stamp_of(std::exchange(file_, {})).value_or(FileStamp());

@@ -26,7 +26,7 @@ class FileReceiver {
   void mark(const std::filesystem::path& folder);
   void begin_draft(const FilePart& part);
   void append(const FilePart& part);
-  void install(const FilePart& part, const Version& version);
+  void install(const FilePart& part);
   void drop_draft();
   void note_litter(const std::filesystem::path& path);
   void remove_litter();

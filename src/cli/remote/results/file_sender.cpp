@@ -113,7 +113,9 @@ void FileSender::send_since(std::uint64_t serial, const Manifest& manifest, bool
     const auto& [name, entry] = *named;
     Version version{manifest.folder, entry.serial, entry.place, entry.digest,
                     entry.rights,    entry.state,  order_.host};
-    if (entry.place.is_open_ended && entry.stamp.modified > came) version.run = manifest.run;
+    const auto touch = manifest.touches.find(name);
+    if (touch != manifest.touches.end() && entry.stamp.modified > came)
+      version.touch = touch->second;
     next.items.push_back({name, version, entry.stamp.inode});
     if (next.items.size() == kMostInOffer || named == due.back())
       offer(std::exchange(next, {job_}), is_last);
@@ -168,7 +170,8 @@ bool FileSender::try_to_send(const Offer::Item& item, bool is_last) {
                 .name = item.name,
                 .modified = first->modified,
                 .modes = modes_on_the_way(order_.collect, item.name),
-                .links = links_on_the_way(order_.collect, item.name)};
+                .links = links_on_the_way(order_.collect, item.name),
+                .touch = item.version.touch};
   for (BlockReader reader(path, first->size); !part.completes; part.offset += part.bytes.size()) {
     part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
     const FileStamp now = stamp_of(path).value_or(FileStamp());

@@ -19,6 +19,8 @@ struct Version {
   std::string host;
   std::string kept_as;    // if a rival has its name
   std::uint64_t run = 0;  // of its place, also once that is discounted
+  // Where it may have been written again, in a later run. Only while it is being offered.
+  std::optional<results::Place> touch;
 
   bool operator==(const Version&) const = default;
   POLDER_FIELDS(folder, serial, place, digest, rights, state, host, kept_as, run)

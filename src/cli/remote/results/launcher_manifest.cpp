@@ -128,8 +128,8 @@ Version LauncherManifest::discounted(Version version) const {
 // It was touched in a later run than its bytes were written, and that may have been a tool's write.
 Version LauncherManifest::placed(const History& history, Version version) const {
   const Version* const winner = history.winner();
-  if (version.run > version.place.run && winner && winner->place.run == version.run)
-    version.place = {.run = version.run, .is_open_ended = true};
+  const std::optional<Place> touch = std::exchange(version.touch, {});
+  if (touch && winner && winner->place.run == touch->run) version.place = *touch;
   return discounted(std::move(version));
 }
 

@@ -19,7 +19,7 @@ struct Offer {
     std::string name;  // within the collected folder
     Version version;
     std::uint64_t inode = 0;
-    POLDER_FIELDS(name, version, inode)
+    POLDER_FIELDS(name, version, version.touch, inode)
   };
 
   JobRun job;
@@ -39,7 +39,8 @@ struct FilePart {
   FileTime modified;                         // for the copy to show. It decides nothing
   std::vector<std::uint32_t> modes;          // of the collected folder, and for each part of `name`
   std::map<std::string, std::string> links;  // among the folders in `name`: where each leads
-  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links)
+  std::optional<results::Place> touch;       // of that version
+  POLDER_FIELDS(job, name, offset, bytes, completes, modified, modes, links, touch)
 };
 
 // From the relay, once all the files before them have a receipt.

@@ -109,3 +109,58 @@ def test_the_control_store_keeps_its_data_off_a_file_server(start_job, tmp_path)
     assert len(members(wait_until_whole(job), 0)) == 3
     assert list(local.glob("*/*/member")) and not list(job.directory.glob("*/control/etcd"))
     mixer.finish(job)
+
+
+def start_writers(start_job, tmp_path, mounts):
+    """Each host runs its script of `mounts` first. Host 4 is a spare."""
+    body = f"""
+        import os, sys, time
+        for step in job.supersteps(4):
+            while step.number == 2 and not os.path.exists("{tmp_path}/go"):
+                time.sleep(0.01)
+            with open(f"{{sys.argv[1]}}/{{job.rank}}-{{step.number}}", "w") as file:
+                file.write("a result")
+    """
+    for name in "results", "server":
+        (tmp_path / name).mkdir()
+    command = [*script(tmp_path, body), tmp_path / "results"]
+    agents = Agents(start_job, tmp_path, "--shape 4 --machines 4 --dead-after 10", command)
+    prefixes = [in_mount_namespace(mount, tmp_path) for mount in mounts]
+    for host, prefix in enumerate(prefixes):
+        if host == 4:
+            wait_until(lambda: (agents.up[0].status() or {}).get("state") == "running", "the run")
+        agents.start([host], env=PYTHON_ENV, prefix=prefix)
+    return agents
+
+
+MOUNTED = 'mount --bind "$0/server" "$0/results"'
+OWN_DISK = 'mount -t tmpfs none "$0/results"'
+ALL_RESULTS = {f"{rank}-{step}" for rank in range(4) for step in range(4)}
+
+
+@pytest.mark.parametrize(
+    "sound, sick, shared", [(MOUNTED, "true", "server"), ("true", OWN_DISK, "results")]
+)
+@pytest.mark.parametrize("victim", [0, 4])
+def test_a_machine_that_lacks_the_mount_of_the_results_gives_up_its_seat(
+    start_job, tmp_path, sound, sick, shared, victim
+):
+    agents = start_writers(start_job, tmp_path, [sick if n == victim else sound for n in range(5)])
+    wait_until(lambda: (agents.up[4].status() or {}).get("state") == "running", "the spare")
+    agents.up[1].wait_for(lambda now: now["superstep"] == 2 and now["pods"][0]["protected"])
+    if victim == 4:
+        agents.signal(3, signal.SIGKILL)
+        agents.up[1].wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
+    (tmp_path / "go").touch()
+    assert agents.up[1].finish().status == 0
+    assert set(os.listdir(tmp_path / shared)) == ALL_RESULTS
+    errors = [one["text"] for one in agents.up[victim].events() if one["kind"] == "error"]
+    assert any("lacks the mount" in text for text in errors)
+
+
+def test_hosts_with_disks_of_their_own_lack_no_mount(start_job, tmp_path):
+    (tmp_path / "go").touch()
+    agents = start_writers(start_job, tmp_path, [OWN_DISK] * 3 + ["true"])
+    assert [agent.finish().status for agent in agents.all] == [0] * 4
+    assert len(os.listdir(tmp_path / "results")) == 4
+    assert not any(one["kind"] == "error" for agent in agents.all for one in agent.events())

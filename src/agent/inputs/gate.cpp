@@ -246,7 +246,8 @@ void Gate::hear(const StoreEntry& entry) {
   if (entry.key == keys::kPlan) {
     asio::post(server_loop_, [this, plan = decode<Plan>(entry.value)] { server_.begin(plan); });
   }
-  if (!holds_records(entry) && !tells_of_progress(entry)) return;
+  if (!holds_records(entry) && !tells_of_progress(entry) && !changes::tells_of_folders(entry))
+    return;
   if (holds_records(entry)) log_->add(records_in(entry));
   asio::post(server_loop_, [this, entry] { server_.hear(entry); });
 }

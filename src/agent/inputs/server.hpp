@@ -7,6 +7,7 @@
 
 #include "agent/changes/fence.hpp"
 #include "agent/changes/order_keeper.hpp"
+#include "agent/changes/shared_folders.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/ledger/acceptances.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
@@ -70,6 +71,7 @@ class Server {
   void serve_later(const Caller& caller);
   void serve_unfinished();
   void look_around();
+  void tell_of_folders();
   void check(const std::function<void()>& work);  // again, if the job has written what has changed
   void show_what_needs_checks();
   void doubt(std::function<void()> then);
@@ -90,6 +92,8 @@ class Server {
   Contents contents_;
   Checker checker_;
   Acceptances acceptances_;
+  decltype(Store::announce) announce_;
+  changes::SharedFolders folders_{options_};
   Publisher publisher_;
   changes::OrderKeeper order_;
   changes::Fence fence_;

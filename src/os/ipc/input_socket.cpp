@@ -20,16 +20,6 @@
 namespace polder::input_socket {
 namespace {
 
-// What the system's packages own is the administrator's to keep alike, and the rest is not files.
-constexpr std::array<std::string_view, 10> kSystemFolders{
-    "/usr/lib/", "/usr/lib64/", "/usr/bin/", "/usr/sbin/", "/lib/",
-    "/lib64/",   "/bin/",       "/proc/",    "/sys/",      "/dev/"};
-
-bool is_of_the_system(std::string_view path) {
-  return !path.starts_with("/dev/shm/") &&
-         std::ranges::any_of(kSystemFolders, [&](auto folder) { return path.starts_with(folder); });
-}
-
 bool make_absolute(int folder, const char* path, Path& absolute) {
   if (path[0] == '/') {
     absolute[0] = '\0';

@@ -41,6 +41,7 @@ add_library(
   ipc/arena.cpp
   ipc/input_listener.cpp
   ipc/sealed_file.cpp
+  ipc/trap_listener.cpp
   ipc/worker_process.cpp
   net/address.cpp
   net/connect.cpp

@@ -13,6 +13,7 @@ namespace polder::changes {
 namespace {
 
 namespace fs = std::filesystem;
+using input_socket::Act;
 using write_notice::Page;
 
 constexpr Duration kRepeatCheckGap = std::chrono::milliseconds(5);
@@ -113,7 +114,9 @@ std::string OrderKeeper::answer(const input_socket::Question& question) {
     has_change_ = true;
   }
   const auto worker = workers_.find(request.worker);
-  if (worker == workers_.end() || request.starts_child()) return {};
+  if (worker == workers_.end() || request.starts_child() || request.act == Act::kIsTrapped)
+    return {};
+  if (request.act == Act::kRunUnheard) return context_.run.is_protected ? input_socket::kDone : "";
   std::string path = worker->second.answer(question);
   if (worker->second.has_open_repeats()) close_repeats_soon();
   return path;
@@ -158,10 +161,14 @@ Notebook& OrderKeeper::notebook_for(const std::string& name) {
 void OrderKeeper::try_writing(const std::function<void()>& notes) try {
   notes();
 } catch (const std::system_error& error) {
+  go_without_notes(error.what());
+}
+
+void OrderKeeper::go_without_notes(const std::string& why) {
   if (lacks_notes_.exchange(true)) return;
   has_change_ = true;
   handlers_.hint(
-      fmt::format("{}. So a crash will take all pods back to the job save", error.what()));
+      fmt::format("{}. So a crash will take all pods back to the job save", why));
 }
 
 // The folder of `--local` holds one job, so other notebooks there are of jobs that it has replaced.

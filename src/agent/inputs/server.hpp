@@ -67,6 +67,7 @@ class Server {
 
   void guarded(const std::function<void()>& work);
   void serve(const Caller& caller);
+  void listen_to_trap(const Question& question);
   void serve_those_waiting();
   void serve_later(const Caller& caller);
   void serve_unfinished();

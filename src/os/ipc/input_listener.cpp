@@ -5,7 +5,6 @@
 #include <random>
 
 #include "model/operations.hpp"
-#include "os/descriptor.hpp"
 
 namespace polder::input_socket {
 
@@ -34,10 +33,15 @@ void Listener::receive() {
   Question question;
   std::array<Part, kMostParts> parts;
   std::array into{iovec{&question.request, sizeof question.request}, iovec{&parts, sizeof parts}};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_LEN(sizeof(int))> control{};
   msghdr message{&question.sender, sizeof question.sender, into.data(),
                  into.size(),      control.data(),         control.size()};
-  const ssize_t length = ::recvmsg(socket_.native_handle(), &message, 0);
+  const ssize_t length = ::recvmsg(socket_.native_handle(), &message, MSG_CMSG_CLOEXEC);
+  cmsghdr* const rights = length < 0 ? nullptr : CMSG_NXTHDR(&message, CMSG_FIRSTHDR(&message));
+  if (rights != nullptr) {
+    question.descriptor = std::make_shared<Descriptor>(
+        load_unaligned<int>(reinterpret_cast<std::byte*>(CMSG_DATA(rights))));
+  }
   if (length < static_cast<ssize_t>(sizeof question.request)) return;
   const auto credentials =
       load_unaligned<ucred>(reinterpret_cast<std::byte*>(CMSG_DATA(CMSG_FIRSTHDR(&message))));
@@ -52,6 +56,7 @@ void Listener::receive() {
 }
 
 void Listener::answer(const Question& question, std::string_view other_path) {
+  if (question.is_trapped()) return question.reply(other_path);
   ::sendto(socket_.native_handle(), other_path.data(), other_path.size(), 0,
            reinterpret_cast<const sockaddr*>(&question.sender), question.sender_length);
 }

@@ -4,9 +4,11 @@
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "os/descriptor.hpp"
 #include "os/ipc/input_socket.hpp"
 
 namespace polder::input_socket {
@@ -17,6 +19,10 @@ struct Question {
   pid_t process = 0;
   sockaddr_un sender{};
   socklen_t sender_length = 0;
+  std::shared_ptr<Descriptor> descriptor;       // if one has come with it
+  std::function<void(std::string_view)> reply;  // in place of the sender, for a trapped call
+
+  bool is_trapped() const { return reply != nullptr; }
 };
 
 class Listener {

@@ -20,6 +20,10 @@
 namespace polder::input_socket {
 namespace {
 
+// `env -i` has emptied its own environment by the time it starts a program.
+const char* const first_agent = std::getenv(kSocketVariable);
+const char* const first_worker = std::getenv(kWorkerVariable);
+
 bool make_absolute(int folder, const char* path, Path& absolute) {
   if (path[0] == '/') {
     absolute[0] = '\0';
@@ -36,7 +40,8 @@ bool make_absolute(int folder, const char* path, Path& absolute) {
 }
 
 // Returns the answer's length, or -1.
-ssize_t converse(int line, const char* agent, std::span<iovec> request, Path& answer) {
+ssize_t converse(int line, const char* agent, std::span<iovec> request, int descriptor,
+                 Path& answer) {
   sockaddr_un address{AF_UNIX};
   auto* generic = reinterpret_cast<sockaddr*>(&address);
   const timeval patience{.tv_sec = 1};
@@ -45,7 +50,15 @@ ssize_t converse(int line, const char* agent, std::span<iovec> request, Path& an
       ::setsockopt(line, SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience) < 0) {
     return -1;
   }
-  const msghdr message{.msg_iov = request.data(), .msg_iovlen = request.size()};
+  msghdr message{.msg_iov = request.data(), .msg_iovlen = request.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof descriptor)> control{};
+  if (descriptor >= 0) {
+    const cmsghdr head{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(control.data(), &head, sizeof head);
+    std::memcpy(&control[CMSG_LEN(0)], &descriptor, sizeof descriptor);
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+  }
   if (TEMP_FAILURE_RETRY(::sendmsg(line, &message, 0)) < 0) return -1;
   while (true) {
     const ssize_t length = ::recv(line, answer.data(), answer.size() - 1, 0);
@@ -90,6 +103,11 @@ const char* ask(Act act, int folder, const char* path, Path& other, std::span<co
 const char* ask(Act act, int folder, const char* path, const Call& call, Path& other,
                 std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
+  const char* worker = std::getenv(kWorkerVariable);
+  if (agent == nullptr && (act == Act::kRunUnheard || act == Act::kIsTrapped)) {
+    agent = first_agent;
+    worker = first_worker;
+  }
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
   Request request{
       .act = act, .place = is_observing ? Place::kInObserve : place.load(), .moves = moves};
@@ -99,7 +117,7 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
     return path;
   request.flags = call.flags;
   request.is_guarded = has_write_guard;
-  if (const char* worker = std::getenv(kWorkerVariable); worker != nullptr)
+  if (worker != nullptr)
     request.worker = static_cast<std::uint32_t>(std::strtoul(worker, nullptr, 10));
   request.is_redirected = !is_of_the_system(request.path.data());
   if (act >= Act::kStart && act <= Act::kReadParts) {
@@ -112,7 +130,7 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
   if (line < 0) return nullptr;
   std::array message{iovec{&request, sizeof request},
                      iovec{const_cast<Part*>(parts.data()), parts.size_bytes()}};
-  const ssize_t length = converse(line, agent, message, other);
+  const ssize_t length = converse(line, agent, message, call.descriptor, other);
   ::close(line);
   if (length < 0) return nullptr;
   other[length] = '\0';

@@ -31,15 +31,14 @@ namespace {
 
 using namespace polder::preload;
 using polder::input_socket::Act;
+using polder::input_socket::act_of;
 using polder::input_socket::kDone;
+using polder::input_socket::kLooksAtName;
+using polder::input_socket::kMakes;
+using polder::input_socket::kRemoves;
 using polder::input_socket::kShadowsFolder;
 
 constexpr int kMostTries = 3;
-
-// What calls do to a name, as flags of `open`.
-constexpr int kLooksAtName = O_RDONLY | O_NOFOLLOW;
-constexpr int kRemoves = O_WRONLY | O_TRUNC | O_NOFOLLOW;
-constexpr int kMakes = O_WRONLY | O_CREAT | O_EXCL;
 
 bool reads(Act act) { return act == Act::kOpen || act == Act::kUpdate; }
 
@@ -82,12 +81,6 @@ class Redirected {
   polder::input_socket::Path diverted_;
   const char* path_;
 };
-
-Act act_of(int flags) {
-  if ((flags & (O_DIRECTORY | O_PATH)) != 0) return Act::kStat;
-  if ((flags & O_ACCMODE) == O_RDONLY) return Act::kOpen;
-  return (flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR ? Act::kUpdate : Act::kWrite;
-}
 
 Act act_of(const char* mode) {
   if (mode[0] != 'r') return Act::kWrite;

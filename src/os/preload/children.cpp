@@ -2,6 +2,7 @@
 // returns twice on one stack, so its child is stopped at its exec. A refused program seems to
 // succeed in silence, so that its superstep comes to its end, where the guard's owner judges it.
 #include <elf.h>
+#include <pthread.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -16,6 +17,7 @@
 #include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
+#include "os/preload/trapped_calls.hpp"
 
 namespace {
 
@@ -56,34 +58,54 @@ bool is_static(const char* program) {
   return has_no_loader;
 }
 
-// Before a program is started, if this library will not be in it. Python runs `ldconfig`, which is
-// static, merely to find a library.
-void tell_of_program(const char* path, char* const* environment) {
+// Before a program is started, if this library will not be in it. Returns whether the agent wants
+// its calls trapped. Python runs `ldconfig`, which is static, merely to find a library.
+bool tell_of_program(const char* path, char* const* environment) {
   using namespace polder::input_socket;
-  const int error = errno;
-  if (!std::string_view(path).ends_with("/ldconfig") &&
-      (!has_variable(environment, kSocketVariable) || !has_variable(environment, "LD_PRELOAD=") ||
-       is_static(path))) {
-    Path unused;
-    ask(Act::kRunUnheard, AT_FDCWD, "/", unused);
-    polder::write_notice::tell_of_tool();
-  }
-  errno = error;
+  const bool is_heard = has_variable(environment, kSocketVariable) &&
+                        has_variable(environment, "LD_PRELOAD=") && !is_static(path);
+  if (is_heard || std::string_view(path).ends_with("/ldconfig")) return false;
+  Path answer;
+  const bool wants_trap = ask(Act::kRunUnheard, AT_FDCWD, "/", answer) == answer.data();
+  polder::write_notice::tell_of_tool();
+  return wants_trap && (*path == '\0' || ::syscall(SYS_faccessat, AT_FDCWD, path, X_OK) == 0);
 }
 
-// The same for one that is searched for in PATH.
-void tell_of_command(const char* name, char* const* environment) {
-  const char* folder = std::strchr(name, '/') == nullptr ? std::getenv("PATH") : nullptr;
-  for (polder::input_socket::Path path; folder != nullptr; ++folder) {
+// Of one that is searched for in PATH.
+const char* path_of(const char* name, polder::input_socket::Path& path) {
+  const char* folder = std::getenv("PATH");
+  if (std::strchr(name, '/') != nullptr) return name;
+  for (folder = folder != nullptr ? folder : "/bin:/usr/bin";; ++folder) {
     const auto length = static_cast<int>(std::strcspn(folder, ":"));
     std::snprintf(path.data(), path.size(), "%.*s%s%s", length, folder, length > 0 ? "/" : "",
                   name);
-    if (::syscall(SYS_faccessat, AT_FDCWD, path.data(), X_OK) == 0)
-      return tell_of_program(path.data(), environment);
+    if (::syscall(SYS_faccessat, AT_FDCWD, path.data(), X_OK) == 0) return path.data();
     folder += length;
-    if (*folder == '\0') break;
+    if (*folder == '\0') return name;
   }
-  tell_of_program(name, environment);
+}
+
+void prepare_exec(const char* path, char* const* environment) {
+  if (refuses_program()) ::_exit(0);
+  if (tell_of_program(path, environment)) polder::preload::trap_calls(path);
+}
+
+// A trap cannot be undone, so a thread is spent on it.
+int spawn_program(const char* path, char* const* environment, const auto& spawn) {
+  if (!tell_of_program(path, environment)) return spawn();
+  int result = 0;
+  auto work = [&] {
+    polder::preload::trap_calls(path);
+    result = spawn();
+  };
+  const auto run = [](void* given) -> void* {
+    (*static_cast<decltype(work)*>(given))();
+    return nullptr;
+  };
+  pthread_t thread{};
+  if (const int error = ::pthread_create(&thread, nullptr, run, &work); error != 0) return error;
+  ::pthread_join(thread, nullptr);
+  return result;
 }
 
 constexpr const char* kIdleProgram = "/bin/true";
@@ -125,22 +147,24 @@ FILE* popen(const char* command, const char* mode) {
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
-  tell_of_program(path, environment);
-  return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
+  return spawn_program(path, environment, [&] {
+    return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
+  });
 }
 
 int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const* words,
                  char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
-  tell_of_command(name, environment);
-  return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
+  polder::input_socket::Path path;
+  return spawn_program(path_of(name, path), environment, [&] {
+    return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
+  });
 }
 
 // Not through POLDER_NEXT: the child of a fork may not call dlsym().
 int execve(const char* path, char* const* words, char* const* environment) noexcept {
-  if (refuses_program()) ::_exit(0);
-  tell_of_program(path, environment);
+  prepare_exec(path, environment);
   return static_cast<int>(::syscall(SYS_execve, path, words, environment));
 }
 
@@ -148,8 +172,7 @@ int execv(const char* path, char* const* words) noexcept { return execve(path, w
 
 int execveat(int folder, const char* path, char* const* words, char* const* environment,
              int flags) noexcept {
-  if (refuses_program()) ::_exit(0);
-  tell_of_program(path, environment);
+  prepare_exec(path, environment);
   return static_cast<int>(::syscall(SYS_execveat, folder, path, words, environment, flags));
 }
 
@@ -158,8 +181,8 @@ int fexecve(int file, char* const* words, char* const* environment) noexcept {
 }
 
 int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
-  if (refuses_program()) ::_exit(0);
-  tell_of_command(name, environment);
+  polder::input_socket::Path path;
+  prepare_exec(path_of(name, path), environment);
   return next_execvpe(name, words, environment);
 }
 

@@ -1,0 +1,116 @@
+"""A tool without the preloaded library changes files by name, and a replay runs it again."""
+
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from faults.test_shared_files import folder  # noqa: F401
+
+# Each starts it in another way.
+STARTS = {
+    "vfork": "subprocess.run([TOOL, *words], check=True)",
+    "spawn": "assert os.waitpid(os.posix_spawn(TOOL, [TOOL, *words], os.environ), 0)[1] == 0",
+    "shell": "assert os.system(' '.join([TOOL, *words])) == 0",
+    "env": "subprocess.run(['env', '-i', 'sh', '-c', ' '.join([TOOL, *words])], check=True)",
+}
+
+
+@pytest.fixture(scope="module")
+def tool(tmp_path_factory):
+    path = tmp_path_factory.mktemp("tool") / "in_place"
+    source = Path(__file__).with_name("in_place.c")
+    subprocess.run(["cc", "-static", source, "-o", path], check=True)
+    return path
+
+
+def with_tool(tool, body, start="vfork"):
+    return f"""
+        TOOL = "{tool}"
+        def tool(*words):
+            {STARTS[start]}{body}"""
+
+
+def crash_at_the_gate(folder, saved=0):  # noqa: F811
+    folder.await_gate("go")
+    folder.job.wait_for(lambda now: (now["saved"] or 0) >= saved)
+    folder.crash(rank=3, awaits_rollback=False)
+    folder.await_gate("go", ranks=9)
+    folder.open("go")
+    return folder.finish()
+
+
+@pytest.mark.parametrize("start", STARTS)
+def test_a_replay_repeats_no_edit(folder, tool, start):  # noqa: F811
+    body = """
+        if job.rank == 3:
+            tool("w", "count", "000")
+        for step in job.supersteps(7):
+            if job.rank == 3:
+                tool("count", "count")
+                tool("a", "log", str(step.number))
+            if step.number == 6:
+                gate("go")
+    """
+    folder.start(with_tool(tool, body, start), save_every=4)
+    assert crash_at_the_gate(folder, saved=4) == {"count": "007", "log": "0123456"}
+    assert not folder.causes_of_going_back()
+
+
+@pytest.mark.parametrize("first, later", [("tool", "tool"), ("tool", "own"), ("own", "tool")])
+def test_a_replay_undoes_no_later_edit(folder, tool, first, later):  # noqa: F811
+    (folder.path / "out/table").write_text(".")
+    body = f"""
+        def own(mode, name, text):
+            write(name, text, mode)
+        for step in job.supersteps(3):
+            if (step.number, job.rank) == (0, 3):
+                {first}("r+", "table", "0")
+            if (step.number, job.rank) == (1, 0):
+                {later}("r+", "table", "1")
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(with_tool(tool, body))
+    assert crash_at_the_gate(folder) == {"table": "1"}
+
+
+def test_a_tool_finds_what_its_own_replay_has_written(folder, tool):  # noqa: F811
+    body = """
+        for step in job.supersteps(3):
+            if (step.number, job.rank) in [(0, 3), (1, 0)]:
+                tool("w", "part", "x" * (step.number + 1))
+                tool("rename", "part", "whole")
+                assert int(subprocess.check_output([TOOL, "size", "whole"])) == step.number + 1
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(with_tool(tool, body))
+    assert crash_at_the_gate(folder) == {"whole": "xx"}
+    assert not folder.causes_of_going_back()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_drawn_changes_leave_the_files_of_a_serial_run(folder, tool, tmp_path, seed):  # noqa: F811
+    draw = random.Random(seed)
+    serial = tmp_path / "serial"
+    serial.mkdir()
+    turns = {}
+    for step in range(11):
+        name, text = draw.choice("abc"), str(step) * draw.randint(1, 3)
+        acts = [("w", name, text), ("a", "log", text)]
+        if (serial / name).exists():
+            acts += [("r+", name, text), ("remove", name)]
+        turns[step, draw.choice([0, 3])] = words = draw.choice(acts)
+        subprocess.run([tool, *words], cwd=serial, check=True)
+    body = f"""
+        for step in job.supersteps(12):
+            if (step.number, job.rank) in {turns}:
+                tool(*{turns}[step.number, job.rank])
+            if step.number == 11:
+                gate("go")
+    """
+    folder.start(with_tool(tool, body, draw.choice(list(STARTS))), save_every=6 + seed)
+    expected = {path.name: path.read_text() for path in serial.iterdir()}
+    assert crash_at_the_gate(folder, saved=6 + seed) == expected

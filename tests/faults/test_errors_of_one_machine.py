@@ -147,8 +147,8 @@ def test_a_machine_that_lacks_the_mount_of_the_results_gives_up_its_seat(
 ):
     agents = start_writers(start_job, tmp_path, [sick if n == victim else sound for n in range(5)])
     wait_until(lambda: (agents.up[4].status() or {}).get("state") == "running", "the spare")
-    agents.up[1].wait_for(lambda now: now["superstep"] == 2 and now["pods"][0]["protected"])
     if victim == 4:
+        agents.up[1].wait_for(lambda now: now["pods"][0]["protected"])
         agents.signal(3, signal.SIGKILL)
         agents.up[1].wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
     (tmp_path / "go").touch()

@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from cli.test_cluster_form import reserve_ports  # noqa: F401
 from faults.injuries import members, signal_all, wait_until_protected
 from faults.test_shared_files import folder  # noqa: F401
@@ -159,6 +161,47 @@ def test_a_replay_does_not_trust_notes_that_rest_on_a_lost_value(folder):  # noq
     folder.open("go")
     assert folder.finish() == {"table": "-1", ".polder-displaced-table": "-0"}
     assert "an observed value that a crash has lost" in folder.causes_of_going_back()[0]
+
+
+@pytest.mark.parametrize("observer", [3, 0], ids=["its own value", "another pod's"])
+@pytest.mark.parametrize(
+    "change", ['write("table", _text, "r+", at=1)', 'write("table", _text, "a")'], ids=["r+", "a"]
+)
+def test_a_resumed_run_does_not_trust_notes_that_rest_on_a_lost_value(
+    folder, observer, change  # noqa: F811
+):
+    (folder.path / "out/table").touch()
+    body = f"""
+        seen = job.state("seen", np.int64)
+        for step in job.supersteps(6):
+            if (step.number, job.rank) == (0, 0):
+                write("table", "-", "r+")
+            if step.number == 3:
+                _seen = job.rank == {observer} and job.observe(lambda: os.path.exists("../resumed"))
+                step.sum(seen, int(_seen))
+            if step.number == 4:
+                _text = str(int(step.get(seen)))
+                if _text == "1":
+                    gate("write")
+                if job.rank == 3:
+                    {change}
+                    write("own", _text, "a")
+            if step.number == 5:
+                gate("go")
+    """
+    job = folder.start(body, save_every=3)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 3)
+    job.kill()
+    folder.open("resumed")
+    job = folder.start(body, save_every=3)
+    folder.await_gate("write")
+    folder.crash(rank=3, awaits_rollback=False)
+    folder.await_gate("write", ranks=9)
+    folder.open("write")
+    folder.open("go")
+    files = folder.finish()
+    assert (files["table"], files["own"]) == ("-1", "1")
 
 
 def test_files_of_its_own_and_a_zarr_store_never_take_other_pods_back(folder):  # noqa: F811

@@ -129,9 +129,16 @@ bool ReplayPolicy::rests_on_lost_value(const std::string& name, std::uint64_t ap
     const auto is_of_another = [&](const Author& other, const Note& theirs) {
       return other.rank != author.rank && theirs.has_written;
     };
-    return author.run == run_.id && is_mate(author.rank) && note.noted_in < worker_.view &&
-           (note.has_appended || note.last_edit || has_added_here) &&
-           (note.last.stretch > now || has_added_here) && any(notes, is_of_another);
+    // Within a run, no value leaves its pod before it is safe from one crash.
+    const bool may_be_trusted = author.run == run_.id
+                                    ? is_mate(author.rank) && note.noted_in < worker_.view
+                                    : !run_.may_differ;
+    const bool is_beyond = is_mate(author.rank) ? note.last.stretch > now
+                                                : is_before(worker_.now, author.rank, note.last);
+    const bool has_added = note.has_appended || note.last_edit ||
+                           (author.run != run_.id && note.last_append.number > 0);
+    return may_be_trusted && (has_added_here || (has_added && is_beyond)) &&
+           any(notes, is_of_another);
   });
 }
 

@@ -84,8 +84,8 @@ class ReplayPolicy {
   // nobody hears one of the two.
   bool may_undo_unheard(const std::string& name, const Moment& opened) const;
 
-  // For a worker that observes afresh, after so many appends in this stretch. Whether its pod has
-  // been beyond that before, and has then added to a file which others write too.
+  // For a worker that observes afresh, after so many appends in this stretch. Whether its pod, or
+  // any pod of an earlier run, has been beyond that, and has then added to a file of several ranks.
   bool rests_on_lost_value(const std::string& name, std::uint64_t appends) const;
 
   // Whether a log, which now has this size, still holds what an earlier execution has appended by

@@ -40,9 +40,9 @@ void WorkerChanges::require_order_of(const std::string& name) const {
       name));
 }
 
-// A later replay would get this value from the log, and so take the notes for its own.
+// Whoever gets this value from the log or in a message would take the notes for its own.
 void WorkerChanges::require_notes_to_bear_a_fresh_value() {
-  if (execution_.view == ViewNumber{}) return;
+  if (!has_started_again()) return;
   std::error_code removed;
   take_up(context_.notebook_for(std::filesystem::current_path(removed) / "."));
   for (const Notebook* const notebook : taken_up_) {

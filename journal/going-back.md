@@ -41,6 +41,9 @@ A replay watches each file that it has really opened again, for as long as it ho
 **Lost values.** A worker that has started again tells its agent before it first observes afresh. If its pod had been further, and had added to a file that others write too, the notes are outdated. The next run trusts none of them.
 Our first design judged later, when a replay met a note that rested on any observed value. That would also have fired at each third crash between two saves, and doubled rows that are right today.
 
+The same holds for the first fresh value of a resumed run, if any pod of an earlier run had added to such a file beyond that place. We took this for a flaw of rollbacks only. But a rank that merely received the value in a message trusted its old note as well, and kept the old bytes.
+To distrust earlier runs in every job that observes would have spared the going back, but would rewrite logs at each resume, also where all values are replayed.
+
 **No loop.** A run from a line replays nothing, so only a new fault leads to the next time. But a worker that always crashes is such a fault, and each run forgets the deaths of the last.
 So the entry counts the times since a new job save. The fifth is an ordinary halt, or a failure if a worker had died. After the first, job saves come as often as lines, so that frequent crashes still let the job advance.
 

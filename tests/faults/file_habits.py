@@ -76,7 +76,8 @@ def writes_a_table_once(out: Path, now: Moment, rank: int) -> None:
         table = out / f"table-{now}"
         was_whole = table.exists() and (now == "before" or "RESUMED" not in os.environ)
         with table.open("w") as file:
-            seen = subprocess.check_output(["/bin/cat", table], env={})
+            stranger = {"LD_PRELOAD": "", "POLDER_INPUTS": ""}  # neither heard nor trapped
+            seen = subprocess.check_output(["/bin/cat", table], env=stranger)
             file.write("whole")
         assert seen == b"whole" or not was_whole
 

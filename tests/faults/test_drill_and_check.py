@@ -172,7 +172,8 @@ def test_check_compares_result_files(tmp_path):
     assert result.status == 0, result
 
     name_last_epoch(tmp_path, 3)
-    appender = f'env -i sh -c "echo started >> {out}"; exec "$0" "$1"'  # unheard, so repeated
+    # It is not heard, so it is repeated.
+    appender = f'LD_PRELOAD= sh -c "echo started >> {out}"; exec "$0" "$1"'
     in_one_pod = [4 if word == "2x2" else word for word in check]
     result = run(*in_one_pod, "sh", "-c", appender, program("mixer"), tmp_path)
     assert result.status == 1 and f"{out} has other bytes" in result.stdout

@@ -174,7 +174,7 @@ def test_a_resumed_run_does_not_trust_notes_that_rest_on_a_lost_value(
     body = f"""
         seen = job.state("seen", np.int64)
         for step in job.supersteps(6):
-            if (step.number, job.rank) == (0, 0):
+            if (step.number, job.rank) in [(0, 3), (1, 0)]:  # or it would be rank 3's own
                 write("table", "-", "r+")
             if step.number == 3:
                 _seen = job.rank == {observer} and job.observe(lambda: os.path.exists("../resumed"))

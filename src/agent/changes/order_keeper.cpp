@@ -167,8 +167,7 @@ void OrderKeeper::try_writing(const std::function<void()>& notes) try {
 void OrderKeeper::go_without_notes(const std::string& why) {
   if (lacks_notes_.exchange(true)) return;
   has_change_ = true;
-  handlers_.hint(
-      fmt::format("{}. So a crash will take all pods back to the job save", why));
+  handlers_.hint(fmt::format("{}. So a crash will take all pods back to the job save", why));
 }
 
 // The folder of `--local` holds one job, so other notebooks there are of jobs that it has replaced.

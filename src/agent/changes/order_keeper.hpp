@@ -41,7 +41,7 @@ class OrderKeeper {
   std::string answer(const input_socket::Question& question);  // as for the Listener
 
   void go_without_notes(const std::string& why);  // on some change
-  void remove_notes();  // once the job has finished
+  void remove_notes();                            // once the job has finished
 
   std::optional<input::FileChanged> take_change();  // since the last call. From any thread
   Duration disk_standstill(Time now) { return watch_.standstill(now); }

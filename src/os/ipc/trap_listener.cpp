@@ -59,25 +59,42 @@ SystemCall normal_form(const seccomp_notif& notice) {
       read_from(static_cast<pid_t>(notice.pid), c, {reinterpret_cast<char*>(&how), sizeof how});
       return {SYS_openat, {a, b, how.flags, how.mode}};
     }
-    case SYS_renameat: return {SYS_renameat2, {a, b, c, d}};
-    case SYS_faccessat: return {SYS_faccessat2, {a, b, c}};
-    case SYS_symlinkat: return {SYS_symlinkat, {b, c, a}};
-    case SYS_truncate: return {SYS_truncate, {kHere, a, b}};
+    case SYS_renameat:
+      return {SYS_renameat2, {a, b, c, d}};
+    case SYS_faccessat:
+      return {SYS_faccessat2, {a, b, c}};
+    case SYS_symlinkat:
+      return {SYS_symlinkat, {b, c, a}};
+    case SYS_truncate:
+      return {SYS_truncate, {kHere, a, b}};
 #ifdef SYS_open
-    case SYS_open: return {SYS_openat, {kHere, a, b, c}};
-    case SYS_creat: return {SYS_openat, {kHere, a, O_WRONLY | O_CREAT | O_TRUNC, b}};
-    case SYS_stat: return {SYS_newfstatat, {kHere, a, b}};
-    case SYS_lstat: return {SYS_newfstatat, {kHere, a, b, AT_SYMLINK_NOFOLLOW}};
-    case SYS_access: return {SYS_faccessat2, {kHere, a, b}};
-    case SYS_unlink: return {SYS_unlinkat, {kHere, a}};
-    case SYS_rmdir: return {SYS_unlinkat, {kHere, a, AT_REMOVEDIR}};
-    case SYS_rename: return {SYS_renameat2, {kHere, a, kHere, b}};
-    case SYS_link: return {SYS_linkat, {kHere, a, kHere, b}};
-    case SYS_mkdir: return {SYS_mkdirat, {kHere, a, b}};
-    case SYS_symlink: return {SYS_symlinkat, {kHere, b, a}};
-    case SYS_chmod: return {SYS_fchmodat, {kHere, a, b}};
+    case SYS_open:
+      return {SYS_openat, {kHere, a, b, c}};
+    case SYS_creat:
+      return {SYS_openat, {kHere, a, O_WRONLY | O_CREAT | O_TRUNC, b}};
+    case SYS_stat:
+      return {SYS_newfstatat, {kHere, a, b}};
+    case SYS_lstat:
+      return {SYS_newfstatat, {kHere, a, b, AT_SYMLINK_NOFOLLOW}};
+    case SYS_access:
+      return {SYS_faccessat2, {kHere, a, b}};
+    case SYS_unlink:
+      return {SYS_unlinkat, {kHere, a}};
+    case SYS_rmdir:
+      return {SYS_unlinkat, {kHere, a, AT_REMOVEDIR}};
+    case SYS_rename:
+      return {SYS_renameat2, {kHere, a, kHere, b}};
+    case SYS_link:
+      return {SYS_linkat, {kHere, a, kHere, b}};
+    case SYS_mkdir:
+      return {SYS_mkdirat, {kHere, a, b}};
+    case SYS_symlink:
+      return {SYS_symlinkat, {kHere, b, a}};
+    case SYS_chmod:
+      return {SYS_fchmodat, {kHere, a, b}};
 #endif
-    default: return {notice.data.nr, {a, b, c, d, e, f}};
+    default:
+      return {notice.data.nr, {a, b, c, d, e, f}};
   }
 }
 
@@ -94,17 +111,28 @@ Meaning meaning_of(const SystemCall& call) {
       const bool lists = (flags & (O_TMPFILE | O_PATH)) == O_DIRECTORY;
       return {lists ? Act::kList : act_of(flags), flags};
     }
-    case SYS_newfstatat: return look(words[3], {2, sizeof(struct stat), true});
-    case SYS_statx: return look(words[2], {4, sizeof(struct statx), true});
-    case SYS_faccessat2: return look(words[3], {});
-    case SYS_unlinkat: return {Act::kRemove, kRemoves};
-    case SYS_renameat2: return {Act::kWrite, kLooksAtName, {}, true};
-    case SYS_linkat: return {Act::kMake, kMakes, {}, true};
-    case SYS_mkdirat: return {Act::kMake, kMakes};
-    case SYS_symlinkat: return {Act::kMake, kMakes, {2, PATH_MAX}};
-    case SYS_truncate: return {Act::kWrite, words[2] == 0 ? O_RDWR | O_TRUNC : O_RDWR};
-    case SYS_utimensat: return {Act::kSetAttribute, kLooksAtName, {2, 2 * sizeof(timespec)}};
-    default: return {Act::kSetAttribute, kLooksAtName};
+    case SYS_newfstatat:
+      return look(words[3], {2, sizeof(struct stat), true});
+    case SYS_statx:
+      return look(words[2], {4, sizeof(struct statx), true});
+    case SYS_faccessat2:
+      return look(words[3], {});
+    case SYS_unlinkat:
+      return {Act::kRemove, kRemoves};
+    case SYS_renameat2:
+      return {Act::kWrite, kLooksAtName, {}, true};
+    case SYS_linkat:
+      return {Act::kMake, kMakes, {}, true};
+    case SYS_mkdirat:
+      return {Act::kMake, kMakes};
+    case SYS_symlinkat:
+      return {Act::kMake, kMakes, {2, PATH_MAX}};
+    case SYS_truncate:
+      return {Act::kWrite, words[2] == 0 ? O_RDWR | O_TRUNC : O_RDWR};
+    case SYS_utimensat:
+      return {Act::kSetAttribute, kLooksAtName, {2, 2 * sizeof(timespec)}};
+    default:
+      return {Act::kSetAttribute, kLooksAtName};
   }
 }
 
@@ -207,10 +235,9 @@ class Trap : public std::enable_shared_from_this<Trap> {
       read_from(thread, address, {bytes.data(), buffer.bytes});
       words.at(buffer.word) = reinterpret_cast<Word>(bytes.data());
     }
-    const long result =
-        call.number == SYS_symlinkat
-            ? ::symlink(bytes.data(), path.c_str())
-            : ::syscall(call.number, words[0], words[1], words[2], words[3], words[4]);
+    const long result = call.number == SYS_symlinkat ? ::symlink(bytes.data(), path.c_str())
+                                                     : ::syscall(call.number, words[0], words[1],
+                                                                 words[2], words[3], words[4]);
     if (result < 0 || !buffer.is_result) return result;
     const iovec own{bytes.data(), buffer.bytes};
     const iovec theirs{reinterpret_cast<void*>(address), buffer.bytes};  // NOLINT(*-to-ptr)
@@ -237,7 +264,8 @@ class Trap : public std::enable_shared_from_this<Trap> {
 
 }  // namespace
 
-void listen_to_trap(const asio::any_io_executor& loop, const Question& question, TrapHandlers handlers) {
+void listen_to_trap(const asio::any_io_executor& loop, const Question& question,
+                    TrapHandlers handlers) {
   std::make_shared<Trap>(loop, question, std::move(handlers))->listen();
 }
 

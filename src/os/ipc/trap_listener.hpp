@@ -14,6 +14,7 @@ struct TrapHandlers {
 
 // `question` is the kIsTrapped that has brought the descriptor. It listens until the program and
 // its descendants have ended.
-void listen_to_trap(const asio::any_io_executor& loop, const Question& question, TrapHandlers handlers);
+void listen_to_trap(const asio::any_io_executor& loop, const Question& question,
+                    TrapHandlers handlers);
 
 }  // namespace polder::input_socket

@@ -1,0 +1,41 @@
+# The kernel passes on the calls of a tool that lacks the library
+
+## The problem
+
+A statically linked tool, or one with an empty environment, opened files unheard. So a replay ran its changes again: a counter that it edits in place counted some supersteps twice, a log got rows twice, and an old edit undid another pod's later one. The status was 0.
+All 12 tests of `tests/faults/test_static_tools.py` failed at `5423a332`.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+|---|---|
+| all pods go back at any replay, once such a tool has run | Our first plan. It restores the order, but repeats a count or an append just as a replay does. Every harmless tool would cost promise 4. |
+| that, and refuse a tool that has changed a file among its arguments | It misses a name from a namelist. Stamps cannot tell a count from a write at a fixed place, nor the tool from another rank. |
+| refuse every such tool | It breaks those that only read, or that make new files. |
+| inotify or fanotify | An ordinary user is not told who wrote, and the news comes after the change. |
+| ptrace | The parent could no longer wait for its child as usual, and no debugger could attach. |
+| **a seccomp filter that passes calls on names to the agent** | Chosen. It needs no privilege, and the tool then falls under the rules that hold for any child. |
+
+## How it works
+
+The preloaded library already knew when it started such a program. It now installs the filter just before the `exec`, and sends the filter's descriptor to the agent. `posix_spawn` has no hook there, so it is called from a thread of its own, which takes the filter with it.
+
+The agent turns each stopped call into the question that the library would have asked. Mostly the call then goes ahead. If the answer is a shadow, the agent makes the call itself, and hands over the descriptor or the result.
+Writes through descriptors stay unheard, so each opening counts like a stream of C, and [all pods go back](going-back.md) where that is in doubt. A descendant that has the library again is not asked about twice.
+
+`env -i` had escaped even the earlier notice, since it empties its own environment first. The library now remembers the agent's name from its start.
+
+The checks of inputs and `--collect` do not use these questions yet, and treat such a tool as before. An MPI program's commands never run twice, and get no filter.
+
+## Costs
+
+Such a tool waits for the agent at each call that names a file outside the system's folders. Its descendants gain no privileges, so `sudo` fails under it. If it outlives its agent, those calls fail with `ENOSYS`.
+
+## What remains
+
+| case | what happens |
+|---|---|
+| the tool is itself set-user-ID, the agent may not read its memory, or a container forbids the filter | A hint says so, and any replay takes all pods back. That keeps the order, but repeats a count or an append. |
+| a 32-bit tool, `io_uring`, a script whose interpreter is static, or an `LD_PRELOAD` that was overwritten | It is not heard. |

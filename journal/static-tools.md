@@ -29,6 +29,11 @@ Writes through descriptors stay unheard, so each opening counts like a stream of
 
 The checks of inputs and `--collect` do not use these questions yet, and treat such a tool as before. An MPI program's commands never run twice, and get no filter.
 
+## A file that no save holds
+
+A counter that was there before the job still came out as 14 in place of 7, if the crash came before any save had listed it. So it did with no tool at all: the notes had only its size.
+The agent now copies such a file to the notes before its first edit in place, and a restart takes the copy for the saved version. To copy at the opening would have copied every input that Fortran opens, so it waits for the first overwrite. Only a trapped tool's opening counts as one.
+
 ## Costs
 
 Such a tool waits for the agent at each call that names a file outside the system's folders. Its descendants gain no privileges, so `sudo` fails under it. If it outlives its agent, those calls fail with `ENOSYS`.

@@ -58,6 +58,31 @@ def test_a_replay_repeats_no_edit(folder, tool, start):  # noqa: F811
     assert not folder.causes_of_going_back()
 
 
+@pytest.mark.parametrize("counter", ["tool", "own"])
+@pytest.mark.parametrize("fault", ["crash", "outage"])
+def test_nor_one_of_a_file_that_no_save_holds(folder, tool, counter, fault):  # noqa: F811
+    (folder.path / "out/count").write_text("100")
+    body = f"""
+        def own(_, name):
+            with open(name, "r+") as file:
+                number = int(file.read())
+                file.seek(0)
+                file.write(str(number + 1))
+        for step in job.supersteps(7):
+            if job.rank == 3 and step.number > 4:
+                {counter}("count", "count")
+            if step.number == 6:
+                gate("go")
+    """
+    job = folder.start(with_tool(tool, body), save_every=4)
+    if fault == "outage":
+        folder.await_gate("go")
+        job.wait_for(lambda now: now["saved"] == 4)
+        job.kill()
+        folder.start(with_tool(tool, body), save_every=4)
+    assert crash_at_the_gate(folder, saved=4) == {"count": "102"}
+
+
 @pytest.mark.parametrize("first, later", [("tool", "tool"), ("tool", "own"), ("own", "tool")])
 def test_a_replay_undoes_no_later_edit(folder, tool, first, later):  # noqa: F811
     (folder.path / "out/table").write_text(".")

@@ -26,6 +26,7 @@ class OwnFiles {
   bool note_change(const std::string& name, Kind kind, const std::string& renamed_with);
   void note_append_by_seek(const std::string& name);
   void note_left(const std::string& name, std::optional<std::uint64_t> size);  // and closed
+  void keep_original(const std::string& name);  // before its bytes may be overwritten
   // Empty if there is nothing to hold.
   Chain save(const std::set<std::string>& held, const std::set<std::string>& databases);
 
@@ -64,6 +65,10 @@ class OwnFiles {
   std::set<std::string> rotated_with(const std::string& name) const;
   void capture(const std::string& name, SavedFile& file, std::uint64_t room);
 
+  // own_files_originals.cpp
+  std::filesystem::path folder_of_originals(const std::string& name) const;
+  void fill_from_original(const std::string& name, SavedFile& file) const;
+
   // own_files_restart.cpp
   std::optional<SavedFile> saved_version(const std::string& name) const;
   std::optional<Stretch> last_change_of(const std::string& name) const;  // since the save
@@ -87,6 +92,7 @@ class OwnFiles {
   std::map<std::string, std::uint64_t> sizes_left_;  // of those that are closed
   std::set<std::string> changed_;                    // since the last save
   std::set<std::string> pending_;  // listed as the save had them, whatever the disk has now
+  std::map<std::string, std::uint64_t> unkept_;  // sizes of those that no save holds
   std::set<std::string> decided_;
   std::set<std::string> awaited_;  // protected, until the worker is back
   std::set<std::string> taken_over_;

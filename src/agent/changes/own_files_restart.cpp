@@ -31,7 +31,11 @@ std::string OwnFiles::later_name(const std::string& name) const {
 
 // A file that the save does not list was as the first change since has found it.
 std::optional<SavedFile> OwnFiles::saved_version(const std::string& name) const {
-  if (pending_.contains(name)) return files_.at(name);
+  if (pending_.contains(name)) {
+    SavedFile file = files_.at(name);
+    fill_from_original(name, file);
+    return file;
+  }
   if (decided_.contains(name)) return std::nullopt;
   std::optional<std::pair<Stretch, std::uint64_t>> found;
   for (const auto& [author, note] : notes_on(name)) {
@@ -46,6 +50,7 @@ std::optional<SavedFile> OwnFiles::saved_version(const std::string& name) const 
     file.stamp = now.value_or(FileStamp{.mode = 0644});
     file.stamp->size = found->second;
   }
+  fill_from_original(name, file);
   // Nothing tells those bytes from later ones.
   if (!file.is_whole() && (!file.is_beginning_of(name) || policy_for(name).is_emptied_again(name)))
     return std::nullopt;

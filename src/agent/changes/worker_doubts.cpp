@@ -8,6 +8,7 @@
 namespace polder::changes {
 
 void WorkerChanges::note_unheard_edits(const std::string& name) {
+  context_.try_writing([&] { own_.keep_original(name); });
   const Notes& notes = context_.notebook_for(name).notes_on(name);
   const auto own = notes.find(author());
   if (own != notes.end() && !own->second.has_unheard_edits)

@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "scale/barrier_shapes.hpp"
+#include "scale/roles.hpp"
 #include "scale/scale.hpp"
+#include "scale/storm.hpp"
 #include "schedule.hpp"
 
 namespace polder::sim {
@@ -70,6 +72,15 @@ int main(int argc, char** argv) try {
   app.add_option("--wake", wake_ms, "In that fleet, an idle link takes up to this long to wake")
       ->type_name("MILLISECONDS")
       ->needs("--scale");
+  bool by_role = false;
+  app.add_flag("--roles", by_role, "In that fleet, count each role's messages")->needs("--scale");
+  std::optional<unsigned> storm_us;
+  app.add_option("--storm", storm_us,
+                 "Start that fleet with nine machines to a core, at this CPU cost a message")
+      ->type_name("MICROSECONDS")
+      ->needs("--scale");
+  std::size_t crashes = 0;
+  app.add_option("--crashes", crashes, "And then crash so many times")->needs("--storm");
   std::optional<unsigned> message_us;
   app.add_option("--barriers", message_us,
                  "Time the barrier's shapes, with this CPU cost a message")
@@ -81,8 +92,21 @@ int main(int argc, char** argv) try {
     print_barrier_shapes(std::chrono::microseconds(*message_us), seeds.first);
     return 0;
   }
+  machines -= machines % kMachinesPerPod;
+  if (storm_us) {
+    const StormReport report = run_storm({.machines = machines,
+                                          .seed = seeds.first,
+                                          .message_cpu = std::chrono::microseconds(*storm_us),
+                                          .crashes = crashes});
+    print(report);
+    return report.evicted_alive == 0 && report.all_step && report.ending.empty() ? 0 : 1;
+  }
+  if (by_role) {
+    print(measure_roles(machines, seeds.first));
+    return 0;
+  }
   if (machines > 0) {
-    print(measure_scale(machines - machines % kMachinesPerPod, seeds.first,
+    print(measure_scale(machines, seeds.first,
                         all_to_all ? Audience::kEverybody : Audience::kNextPod,
                         std::chrono::milliseconds(wake_ms)));
     return 0;

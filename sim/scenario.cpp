@@ -26,8 +26,15 @@ Shape random_shape(Random& random) {
   return shape;
 }
 
-Settings random_settings(Random& random) {
-  Settings settings{.shape = random_shape(random), .cut_off = 6s, .slow_after = 10ms};
+Shape random_large_shape(Random& random) {
+  return Shape::parse(random.one_of(
+      {"17", "20", "33", "48", "64", "64", "2x17", "2x24", "2x33", "2x64", "3x18", "4x17"}));
+}
+
+Settings random_settings(Random& random, bool has_large_pods) {
+  Settings settings{.shape = has_large_pods ? random_large_shape(random) : random_shape(random),
+                    .cut_off = 6s,
+                    .slow_after = 10ms};
   const Shape& shape = settings.shape;
   const std::size_t pods = shape.pod_count();
   settings.lone = random.percent(4);
@@ -189,8 +196,10 @@ std::map<std::string, FaultKind> kinds_by_name() {
 
 Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favoured) {
   Random random(mix(seed, 1));
-  Scenario scenario{.settings = random_settings(random)};
+  const bool has_large_pods = seed >= kFirstSeedOfLargePods;
+  Scenario scenario{.settings = random_settings(random, has_large_pods)};
   scenario.weather = random_weather(random, scenario.settings.shape);
+  if (has_large_pods) scenario.weather.message_cpu = random.one_of<Duration>({5us, 20us, 60us});
   scenario.job_supersteps = random.percent(5) ? 30 : random.between(2, 10);
   scenario.domains = random_domains(random, scenario.settings);
   scenario.respawn_percent = random.one_of({0, 50, 100, 100});

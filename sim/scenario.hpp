@@ -63,6 +63,9 @@ struct Scenario {
   std::vector<Fault> faults;
 };
 
+// From this seed on, pods have 17 to 64 machines, and messages cost time.
+inline constexpr std::uint64_t kFirstSeedOfLargePods = 2'000'000'000'000;
+
 // If kinds are favoured, most faults are of those.
 Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favoured = {});
 std::string describe(const Scenario& scenario);

@@ -29,6 +29,10 @@ namespace {
 constexpr std::uint64_t kRestoredPercent = 20;
 constexpr const char* kWithoutMajority = "resumed without a majority";
 
+bool plays_swaps(std::uint64_t seed) {
+  return seed >= kFirstSeedOfSwaps && (seed < kFirstSeedOfLargePods || seed % 2 == 1);
+}
+
 Features features_of(std::uint64_t seed) {
   Random random(mix(seed, 3));
   const bool reads_on_demand = seed >= kFirstSeedOnDemand && seed < kFirstSeedOfSwaps;
@@ -40,14 +44,13 @@ Features features_of(std::uint64_t seed) {
 
 // Seats then outlast a crash whenever they can, whatever else the program does.
 bool claims_a_stencil(std::uint64_t seed) {
-  return seed >= kFirstSeedOfSwaps || Random(mix(seed, 21)).percent(40);
+  return plays_swaps(seed) || Random(mix(seed, 21)).percent(40);
 }
 
 Script script_of(std::uint64_t seed, const Scenario& scenario) {
   const Shape& shape = scenario.settings.shape;
-  return seed >= kFirstSeedOfSwaps
-             ? script_of_swaps(shape, scenario.job_supersteps, features_of(seed))
-             : random_script(seed, shape, scenario.job_supersteps, features_of(seed));
+  return plays_swaps(seed) ? script_of_swaps(shape, scenario.job_supersteps, features_of(seed))
+                           : random_script(seed, shape, scenario.job_supersteps, features_of(seed));
 }
 
 class Schedule : Observer {
@@ -60,8 +63,7 @@ class Schedule : Observer {
                [this, seed](Port& port) {
                  const auto look = [this] { return mix(0, ++looks_); };
                  if (claims_a_stencil(seed)) port.send(from_worker::HasStencil{});
-                 seed >= kFirstSeedOfSwaps ? play_swaps(port, script_, look)
-                                           : play(port, script_, look);
+                 plays_swaps(seed) ? play_swaps(port, script_, look) : play(port, script_, look);
                }),
         trace_(world_, verbosity),
         saboteur_(world_, plant),

@@ -26,7 +26,11 @@ class RingWorker {
       return pod.first + (pod.offset(start_.rank) + ahead) % pod.count;
     };
     const std::uint64_t exchanges = index(position_[kJobLevel].superstep);
-    if (audience_ == Audience::kNeighbours) {
+    if (audience_ == Audience::kForecast && exchanges >= kOpeningRounds)
+      audience_ = Audience::kNeighbours;
+    if (audience_ == Audience::kForecast) {
+      superstep(kJobLevel, {});
+    } else if (audience_ == Audience::kNeighbours) {
       superstep(kJobLevel, {mate(1), mate(pod.count - 1)});
     } else if (index(position_[kPodLevel].superstep) < (exchanges + 1) * kStepsPerExchange) {
       superstep(kPodLevel, {mate(1), mate(pod.count - 1)});

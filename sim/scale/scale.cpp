@@ -8,6 +8,7 @@
 #include "check/violation.hpp"
 #include "describe.hpp"
 #include "model/codec.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/timer.hpp"
 #include "scale/ring_worker.hpp"
@@ -124,26 +125,20 @@ std::uint64_t heap_in_use() {
   return heap.uordblks + heap.hblkhd;
 }
 
-std::vector<PodStatus> pods_of(World& world) {
-  for (const Agent* agent : world.living()) {
-    if (Status status = agent->status(); status.is_root) return std::move(status.pods);
-  }
-  throw Violation("the job has no root");
-}
-
 // By what each machine frees as it dies. Asking the heap is slow, so the root, which is at the top
 // of every tree, stands for the worst, and the last leader for the others.
 Load cut_power(World& world) {
   const std::vector<Agent*> living = world.living();
   const std::vector<PodStatus> pods = pods_of(world);
+  require(!pods.empty(), "the job has no root");
   const auto memory_of = [&](const Member& member) {
     const std::uint64_t before = heap_in_use();
     world.agent(member.id).die();
     return before - std::min(before, heap_in_use());
   };
   const std::uint64_t with_all = heap_in_use();
-  Load load{.high = memory_of(pods.back().view.seats.front()),
-            .worst = memory_of(pods.front().view.seats.front())};
+  Load load{.high = memory_of(leader_of(pods.back().view)),
+            .worst = memory_of(leader_of(pods.front().view))};
   for (Agent* agent : living) agent->die();
   load.mean = static_cast<double>(with_all - heap_in_use()) / living.size();
   return load;
@@ -154,15 +149,8 @@ void crash_in_every_pod(World& world) {
   std::size_t number = 0;
   for (PodStatus& pod : pods_of(world)) {
     std::vector<Member>& seats = pod.view.seats;
-    const Member& victim = ++number % 4 == 0 ? seats.front() : world.random.pick(seats);
+    const Member& victim = ++number % 4 == 0 ? leader_of(pod.view) : world.random.pick(seats);
     world.crash(world.agent(victim.id).host(), false);
-  }
-}
-
-void boot_all(World& world) {
-  world.begin_run();
-  for (Host& host : world.hosts) {
-    world.boot(host, host.number < kDomains, host.number >= world.settings.machines);
   }
 }
 

@@ -4,11 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "scale/fleet.hpp"
 #include "scale/ring_worker.hpp"
 
 namespace polder::sim {
-
-inline constexpr std::size_t kMachinesPerPod = 64;
 
 // Over all machines.
 struct Load {

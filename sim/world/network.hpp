@@ -7,6 +7,7 @@
 
 #include "protocol/io.hpp"
 #include "world/clock.hpp"
+#include "world/crowding.hpp"
 #include "world/host.hpp"
 
 namespace polder::sim {
@@ -48,14 +49,27 @@ class Network {
   bool is_cut() const;
   bool joins(const Host& a, const Host& b) const { return !cut(a, b) && !cut(b, a); }
 
+  std::optional<Crowding> crowding;  // in place of the weather's cost of a message
+
  private:
+  // As over TCP, a link whose packet is dropped holds back all that follows, until it is reset.
+  struct Held {
+    Time since;
+    std::vector<std::pair<Agent*, effect::Transmit>> frames;
+  };
+
+  bool drops(const Host& one, const Host& other) const;
+  void retry(const Host& from, const Host& to, Duration after);
+  void send(Agent& sender, effect::Transmit transmit);
   const Cut* cut(const Host& from, const Host& to) const;
   bool loses(const Host& from, const Host& to, const Frame& frame) const;
   Duration delay(const Host& from, const Host& to, Lane lane, Time departure);
-  Time work_on_message(const Host& host);  // returns when that is done
+  // Returns when that is done.
+  Time work_on_message(const Host& host, const Host& peer, const Frame& frame);
   void arrive(Agent& sender, Host& to, Frame frame);
 
   World& world_;
+  std::unordered_map<std::uint64_t, Held> held_;  // by link
   std::list<Cut> cuts_;
   std::vector<BrokenLink> broken_links_;
   std::map<std::pair<std::size_t, std::size_t>, Time> congested_until_;

@@ -24,6 +24,8 @@ bool includes(const std::vector<Member>& members, MachineId id) {
   return std::ranges::find(members, id, &Member::id) != members.end();
 }
 
+const Member& leader_of(const PodView& view) { return view.seats.front(); }
+
 std::vector<Member> machines_of(const PodView& view) {
   std::vector<Member> machines;
   for (const Member& member : view.seats) {

@@ -8,6 +8,7 @@
 
 namespace polder {
 
+const Member& leader_of(const PodView& view);
 // Each machine of the view once, in seat order, without the one that is leaving.
 std::vector<Member> machines_of(const PodView& view);
 // The same, but the leader is followed by the first machines of two other domains, if there are
@@ -36,7 +37,7 @@ class Roster {
   // The rest may be asked only about pods whose views are here.
   bool has(Pod pod) const { return views_.contains(pod); }
   const PodView& view(Pod pod) const { return views_.at(pod); }
-  const Member& leader(Pod pod) const { return view(pod).seats.front(); }
+  const Member& leader(Pod pod) const { return leader_of(view(pod)); }
   const Member& occupant(Seat seat) const;
   std::optional<Pod> pod_of(MachineId id) const;  // also of a former member
 

@@ -1,0 +1,16 @@
+// What all measurements of a large fleet share.
+#pragma once
+
+#include "world/world.hpp"
+
+namespace polder::sim {
+
+inline constexpr std::size_t kMachinesPerPod = 64;
+
+// Begins a run. The hosts beyond the job's machines stand by.
+void boot_all(World& world);
+
+// As the root sees them. None while there is no root.
+std::vector<PodStatus> pods_of(World& world);
+
+}  // namespace polder::sim

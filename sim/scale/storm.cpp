@@ -1,0 +1,147 @@
+#include "scale/storm.hpp"
+
+#include <fmt/format.h>
+
+#include <unordered_set>
+
+#include "describe.hpp"
+#include "model/codec.hpp"
+#include "protocol/membership/roster.hpp"
+#include "protocol/messages/keys.hpp"
+#include "scale/fleet.hpp"
+#include "scale/ring_worker.hpp"
+
+namespace polder::sim {
+namespace {
+
+constexpr Duration kStart = 30s;
+constexpr Duration kGapBetweenCrashes = 3s;
+constexpr Duration kLastRecovery = 5s;
+
+class Logbook : public Observer {
+ public:
+  explicit Logbook(World& world) : world_(world) {}
+
+  // The nth crash, each in another pod.
+  void crash(std::size_t nth) {
+    std::vector<PodStatus> pods = pods_of(world_);
+    if (pods.empty()) return;
+    const std::size_t pod = (5 + 3 * nth) % pods.size();
+    const PodView& view = pods[pod].view;
+    if (view.seats.empty()) return;
+    const std::array<std::vector<Member>, 3> victims{
+        {{view.seats.at(20)}, {leader_of(view)}, {view.seats.at(40), view.seats.at(41)}}};
+    for (const Member& victim : victims.at(nth % victims.size())) {
+      if (!world_.agent(victim.id).is_alive()) continue;
+      crashed_[victim.id] = crashed_pods_[static_cast<Pod>(pod)] = world_.clock.now();
+      world_.crash(world_.agent(victim.id).host(), false);
+    }
+  }
+
+  void on_input(Agent&, Input& input) override {
+    const auto* said = std::get_if<input::WorkerSaid>(&input);
+    const auto* send = said ? std::get_if<from_worker::Send>(&said->message) : nullptr;
+    if (!send || index(send->position[kJobLevel].superstep) < kOpeningRounds) return;
+    if (stepping_.insert(said->rank).second &&
+        stepping_.size() == world_.settings.shape.rank_count())
+      report.all_step = world_.clock.now() - Clock::kStart;
+  }
+
+  void on_commit(const StoreEntry& entry) override {
+    if (!keys::is_view(entry.key)) return;
+    for (const Member& member : decode<PodView>(entry.value).evicted) {
+      if (!evicted_.insert(member.id).second) continue;
+      if (const auto crash = crashed_.find(member.id); crash != crashed_.end()) {
+        report.evictions.push_back(world_.clock.now() - crash->second);
+      } else {
+        ++report.evicted_alive;
+        report.leaders_evicted_alive += leaders_.contains(member.id);
+      }
+    }
+  }
+
+  void on_effect(Agent& agent, Effect& effect) override {
+    messages += std::holds_alternative<effect::Transmit>(effect);
+    if (const auto* note = std::get_if<effect::Note>(&effect)) take(agent, *note);
+    const auto* exit = std::get_if<effect::Exit>(&effect);
+    if (exit == nullptr) return;
+    if (!exit->ending) {
+      world_.clock.after(1s, [this, &host = agent.host()] { world_.boot(host, false, true); });
+    } else if (report.ending.empty()) {
+      report.ending = describe(*exit->ending);
+    }
+  }
+  void on_store_letter(Agent&, const effect::Transmit&) override { ++messages; }
+
+  StormReport report;
+  std::uint64_t messages = 0;
+
+ private:
+  void take(const Agent& agent, const effect::Note& note) {
+    if (note.kind == "view") leaders_.insert(agent.member().id);
+    if (note.kind != "rollback") return;
+    if (const auto crash = crashed_pods_.extract(note.pod.value()))
+      report.restarts.push_back(world_.clock.now() - crash.mapped());
+  }
+
+  World& world_;
+  std::unordered_set<Rank> stepping_;
+  std::set<MachineId> evicted_;
+  std::set<MachineId> leaders_;
+  std::map<MachineId, Time> crashed_;
+  std::map<Pod, Time> crashed_pods_;
+};
+
+}  // namespace
+
+StormReport run_storm(const Storm& storm) {
+  const auto pods = static_cast<std::uint32_t>(storm.machines / kMachinesPerPod);
+  const std::size_t hosts = storm.machines + pods;
+  const std::size_t cores = storm.machines * 456 / 4096;
+  World world(storm.seed, {.shape = {{pods, kMachinesPerPod}}, .machines = storm.machines},
+              {.step_lane = 2ms, .worker_start = 5s, .round = 500ms, .wake = 2500ms},
+              [](Port& port) { run_ring_worker(port, Audience::kForecast); });
+  Crowding& crowding = world.network.crowding.emplace(world.clock, hosts, cores, storm.message_cpu);
+  if (storm.has_slow_cores) {
+    crowding.slow_down(10 % cores, 3);
+    for (std::size_t slow = 1; slow < cores / 150; ++slow)
+      crowding.slow_down(world.random.below(cores), 3);
+  }
+  Logbook logbook(world);
+  world.observers = {&logbook};
+  for (std::size_t host = 0; host < hosts; ++host)
+    world.add_host(fmt::format("d{}", crowding.core_of(host)));
+  boot_all(world);
+
+  Duration length = kStart;
+  for (std::size_t nth = 0; nth < storm.crashes; ++nth) {
+    const Duration due = kStart + kGapBetweenCrashes * nth;
+    world.clock.after(due, [&logbook, nth] { logbook.crash(nth); });
+    length = due + kLastRecovery;
+  }
+  while (world.clock.now() < Clock::kStart + length && logbook.report.ending.empty())
+    world.clock.step();
+  logbook.report.messages_per_second = static_cast<double>(logbook.messages) /
+                                       seconds(world.clock.now() - Clock::kStart) /
+                                       static_cast<double>(storm.machines);
+  world.observers.clear();
+  return logbook.report;
+}
+
+void print(const StormReport& report) {
+  const auto list = [](const std::vector<Duration>& durations) {
+    std::string text;
+    for (const Duration duration : durations) text += fmt::format(" {:.2f}", seconds(duration));
+    return text;
+  };
+  fmt::print("{} evicted alive, {} of them leaders. All step: {}. {:.0f} messages a second\n",
+             report.evicted_alive, report.leaders_evicted_alive,
+             report.all_step ? fmt::format("{:.1f} s", seconds(*report.all_step)) : "never",
+             report.messages_per_second);
+  if (!report.evictions.empty())
+    fmt::print("Crashes were evicted after{} s, and their pods restarted after{} s\n",
+               list(report.evictions), list(report.restarts));
+  if (!report.ending.empty()) fmt::print("The job {}\n", report.ending);
+}
+
+}  // namespace polder::sim

@@ -126,7 +126,7 @@ void PodMember::enter_view() {
   causes_.enter_view();
   disk_recorder_.write(record());
 
-  const bool leads = view().seats.front().id == context_.self.id;
+  const bool leads = leader_of(view()).id == context_.self.id;
   if (!leads || pod_ != Pod{0}) {
     job_leader_.reset();
   } else if (!job_leader_) {
@@ -200,6 +200,10 @@ void PodMember::receive(Letter letter) {
             term_->failure_detector.confirm(word);
             context_.stirred = true;
           },
+          [&](Overdue& tip) {
+            if (term_->leader) term_->failure_detector.look_into(tip);
+            context_.stirred = true;
+          },
           [](auto&) {}},
       letter.message);
 }
@@ -222,7 +226,7 @@ void PodMember::obey(Orders orders) {
   pod_summaries_.learn(std::exchange(orders.summaries, {}));
   term_->ordered = context_.now;
   term_->orders_sent_at = orders.sent_at;
-  seat_lease_.note_orders(orders.longest_silence);
+  seat_lease_.note_orders(orders);
   // Until the leader has heard from all, it knows less than this machine does.
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
@@ -382,7 +386,7 @@ bool PodMember::sees_a_fault() const {
 
 bool PodMember::is_protected() const {
   return term_->has_orders && orders_.standing.is_protected && !sees_a_fault() &&
-         since_last_orders() <= context_.settings.dead_after;
+         since_last_orders() <= context_.settings.dead_after + term_->ring.slack(context_.self.id);
 }
 
 void PodMember::deliver() {
@@ -476,7 +480,8 @@ void PodMember::think() {
   if ((orders_.standing.all_running || is_idle) && term_->has_orders && !has_given_way())
     publication_store_.keep_mirrored();
   copier_.sweep();
-  seat_lease_.think(view());
+  term_->ring.think();
+  seat_lease_.think(view(), term_->ring);
   hang_watch_.think(orders_);
   report();
   doubt_the_overdue();
@@ -495,7 +500,7 @@ bool PodMember::is_at_ease() const {
   };
   return term_->has_orders && is_whole && !context_.draining_since && !triage_.has_a_symptom() &&
          reads_.is_idle() && causes_.is_at_ease() && term_->failure_detector.is_at_ease() &&
-         std::ranges::none_of(workers_by_seat_, is_busy);
+         term_->ring.is_at_ease() && std::ranges::none_of(workers_by_seat_, is_busy);
 }
 
 void PodMember::report() {
@@ -527,9 +532,10 @@ void PodMember::report() {
   }
   standing.condition.store = context_.store_health;
   disk_recorder_.report(standing.condition);
-  // A full log holds the workers up, and only fresh positions can free it.
-  const Duration period = standing.condition.pressed ? kHeartbeat / 10 : kHeartbeat;
-  if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
+  if (!term_->report_timer.is_due(standing != term_->reported,
+                                  standing.condition.pressed.has_value(),
+                                  orders_.standing.any_log_full))
+    return;
   term_->reported = standing;
 
   report.waits =
@@ -539,6 +545,8 @@ void PodMember::report() {
   report.has_an_idle_seat = hang_watch_.has_an_idle_seat();
   report.has_a_second_try = hang_watch_.has_a_second_try();
   report.paused_for = context_.paused_for;
+  report.beats = term_->report_timer.beats();
+  if (report.beats > 0) report.sent_at = context_.now_with_pauses().time_since_epoch();
   if (term_->orders_sent_at) report.echo = *term_->orders_sent_at + since_last_orders();
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
@@ -555,9 +563,11 @@ void PodMember::report() {
   std::uint64_t& largest = context_.decisions.seat_save_bytes;
   largest = std::max(largest, report.burden.save_bytes / kSaveSizeStepBytes * kSaveSizeStepBytes);
   // The leader may be a spare that has not heard of this view, and may never hear from the store.
-  if (!term_->has_orders && !term_->leader)
-    context_.post.send(view().seats.front(), ViewNews{pod_, view()});
-  context_.post.send(view().seats.front(), std::move(report));
+  // The deputies tell it, and the ring only if that is in vain.
+  const bool is_early = report.beats > 0 && context_.now - term_->began < 2 * repeat_gap(view());
+  if (!term_->orders_sent_at && !term_->leader && !is_early)
+    context_.post.send(leader_of(view()), ViewNews{pod_, view()});
+  context_.post.send(leader_of(view()), std::move(report));
 }
 
 void PodMember::lead() {
@@ -621,7 +631,7 @@ void PodMember::doubt_the_overdue() {
       context_.now - term_->began < kShortestStall + wake_time(context_.settings))
     return;
   Waits& waits = context_.post.waits();
-  if (!term_->orders_sent_at && !term_->leader) waits.doubt(view().seats.front().id);
+  if (!term_->orders_sent_at && !term_->leader) waits.doubt(leader_of(view()).id);
   for (const Member& member : view().seats) {
     if (term_->leader && !term_->leader->reports().reports().contains(member.id))
       waits.doubt(member.id);

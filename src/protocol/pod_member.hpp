@@ -9,6 +9,7 @@
 #include "protocol/membership/hang_watch.hpp"
 #include "protocol/membership/link_judge.hpp"
 #include "protocol/membership/rank_mover.hpp"
+#include "protocol/membership/report_timer.hpp"
 #include "protocol/membership/seat_lease.hpp"
 #include "protocol/membership/view_changer.hpp"
 #include "protocol/observations/causes.hpp"
@@ -69,8 +70,14 @@ class PodMember {
   // What lasts for one view only.
   struct Term {
     Term(Context& context, Pod pod)
-        : failure_detector(context, pod), view_changer(context, pod), began(context.now) {}
+        : ring(context, pod),
+          report_timer(context, pod, ring),
+          failure_detector(context, pod, ring),
+          view_changer(context, pod),
+          began(context.now) {}
 
+    Ring ring;
+    ReportTimer report_timer;
     FailureDetector failure_detector;
     ViewChanger view_changer;
     Time began;
@@ -85,7 +92,6 @@ class PodMember {
     ConditionTimer restoring;
     std::map<Seat, ReplayTimer> replay_timers;
     Report::Standing reported;
-    Throttle heartbeat;
   };
 
   // A worker's failure, while the lines that came before it wait for their causes.

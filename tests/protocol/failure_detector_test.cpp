@@ -26,7 +26,8 @@ class InALargeFleet : public testing::Test {
 
   // All others speak, and every witness agrees.
   Duration time_to_convict(int suspect) {
-    FailureDetector detector(*context_, Pod{0});
+    const Ring ring(*context_, Pod{0});
+    FailureDetector detector(*context_, Pod{0}, ring);
     const Time began = context_->now;
     for (; context_->now - began < 1min; context_->now += 10ms) {
       for (int other = 0; other < 15; ++other) {
@@ -69,7 +70,8 @@ TEST_F(InALargeFleet, ALeaderWaitsOnlyForALinkThatMayBeWaking) {
 TEST_F(InALargeFleet, NobodyIsAccusedWhileItsLargeFramesAreArriving) {
   become(1);
   hear(0);
-  FailureDetector detector(*context_, Pod{0});
+  const Ring ring(*context_, Pod{0});
+  FailureDetector detector(*context_, Pod{0}, ring);
   for (int notices = 0; notices < 20; ++notices) {
     context_->now += kFlowNoticeGap;
     detector.confirm({machine(0).id});
@@ -128,7 +130,8 @@ std::set<int> witnesses_called(const std::vector<std::string>& racks, const std:
   for (int number = 0; number < 8; ++number) view.seats.push_back(machine(number, racks[number]));
   context.roster.emplace(context.seating, std::vector{view});
   context.post.accept({.from = machine(0), .to = context.self.id, .message = Pulse{}});
-  FailureDetector detector(context, Pod{0});
+  const Ring ring(context, Pod{0});
+  FailureDetector detector(context, Pod{0}, ring);
   for (const Time end = context.now + span; context.now < end; context.now += 10ms) {
     for (const int other : living)
       context.post.accept({.from = machine(other), .to = context.self.id, .message = Pulse{}});

@@ -1,6 +1,5 @@
 #include "protocol/leaders/order_sender.hpp"
 
-#include "protocol/membership/failure_detector.hpp"
 #include "protocol/membership/seat_lease.hpp"
 
 namespace polder {
@@ -8,6 +7,8 @@ namespace {
 
 // While a pod is whole, only the deputies need to hear from their leader at every heartbeat.
 constexpr std::size_t kBeatsBetweenRepeats = 4;
+
+constexpr Duration kGapBetweenBoards = 1s;
 
 // Each member's new copy changes the holders. Telling all members of each at once would cost the
 // square of the pod's size, on the thread that carries the leader's halos.
@@ -42,26 +43,59 @@ bool OrderSender::is_news(const Orders::Standing& standing,
   return true;
 }
 
-void OrderSender::send(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
-                       const std::map<MachineId, Report>& reports) {
-  const bool changed = is_news(standing, limits);
-  if (!heartbeat_.allows(context_.now, kHeartbeat) && !changed) return;
-
+Orders OrderSender::draft(const Orders::Standing& standing,
+                          const std::vector<Orders::Limits>& limits,
+                          const std::map<MachineId, Report>& reports) const {
   Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
   orders.sent_at = context_.now.time_since_epoch();
-  orders.longest_silence = longest_silence_in(context_, view_);
+  orders.longest_silence = longest_silence_in(context_, view_, ring_);
   for (const auto& [id, report] : reports) {
     orders.has_an_idle_seat |= report.has_an_idle_seat;
     orders.has_a_second_try |= report.has_a_second_try;
   }
-  if (sharing_board_.allows(context_.now, 1s)) orders.summaries = pod_summaries_.for_members();
+  return orders;
+}
+
+// Repeats would only pile up behind a link that has yet to wake.
+void OrderSender::serve_ring(const Orders& orders, bool is_changed,
+                             const std::map<MachineId, Report>& reports) {
+  for (const Member& machine : machines_) {
+    if (!ring_.includes(machine.id)) continue;
+    Served& served = served_[machine.id];
+    const auto report = reports.find(machine.id);
+    if (report == reports.end()) {
+      if (served.calling.allows(context_.now, repeat_gap(view_)))
+        context_.post.send(machine, ViewNews{pod_, view_});
+      continue;
+    }
+    if (served.beats == report->second.beats && !is_changed) continue;
+    served.beats = report->second.beats;
+    Orders own = orders;
+    own.answers = report->second.sent_at;
+    if (!is_changed && served.sharing_board.allows(context_.now, kGapBetweenBoards))
+      own.summaries = pod_summaries_.for_members();
+    context_.post.send(machine, std::move(own));
+  }
+}
+
+void OrderSender::send(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
+                       const std::map<MachineId, Report>& reports) {
+  const bool changed = is_news(standing, limits);
+  const bool is_due = heartbeat_.allows(context_.now, kHeartbeat) || changed;
+  if (!is_due && !has_ring(view_)) return;
+  Orders orders = draft(standing, limits, reports);
+  serve_ring(orders, changed, reports);
+  if (!is_due) return;
+
+  if (sharing_board_.allows(context_.now, kGapBetweenBoards))
+    orders.summaries = pod_summaries_.for_members();
   const bool is_repeat =
       !changed && orders.summaries.empty() && standing.all_running && standing.copies_whole;
-  const std::vector<Member> machines = machines_by_office(view_);
   ++beats_;
-  for (std::size_t place = 0; place < machines.size(); ++place) {
+  for (std::size_t place = 0; place < machines_.size(); ++place) {
     if (is_repeat && place > kDeputies && (place + beats_) % kBeatsBetweenRepeats != 0) continue;
-    const Member& machine = machines[place];
+    const Member& machine = machines_[place];
+    if (ring_.includes(machine.id)) continue;
     if (!reports.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
     context_.post.send(machine, orders);
   }

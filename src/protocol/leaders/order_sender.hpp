@@ -1,7 +1,9 @@
-// Sends a leader's orders to its pod: with each heartbeat, and at once if they cannot wait.
+// Sends a leader's orders to its pod: at once if they cannot wait, and otherwise with heartbeats
+// or, in a ring, in answer to reports.
 #pragma once
 
 #include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/membership/ring.hpp"
 
 namespace polder {
 
@@ -16,12 +18,26 @@ class OrderSender {
   void hurry() { heartbeat_.release(); }
 
  private:
+  // What a machine of the ring has been sent.
+  struct Served {
+    std::uint64_t beats = 0;  // of the last report that was answered
+    Throttle calling;         // before its first report
+    Throttle sharing_board;
+  };
+
+  Orders draft(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
+               const std::map<MachineId, Report>& reports) const;
+  void serve_ring(const Orders& orders, bool is_changed,
+                  const std::map<MachineId, Report>& reports);
   bool is_news(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits);
 
   Context& context_;
   PodSummaries& pod_summaries_;
   Pod pod_;
   const PodView& view_;
+  std::vector<Member> machines_ = machines_by_office(view_);
+  Ring ring_{context_, pod_};
+  std::map<MachineId, Served> served_;
   Orders::Standing sent_;
   JobDecisions sent_decisions_;
   std::vector<Round> sent_permits_;

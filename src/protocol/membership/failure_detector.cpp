@@ -6,9 +6,6 @@
 namespace polder {
 namespace {
 
-// How long a witness tries: more than a pause of 200 ms.
-constexpr Duration kTrial = 250ms;
-
 // A probe or a confirmation that is not repeated lapses after this.
 constexpr Duration kLapse = 4 * kHeartbeat;
 
@@ -52,17 +49,19 @@ std::vector<Member> witnesses(const Context& context, Pod pod, const Member& sus
   return chosen;
 }
 
-FailureDetector::FailureDetector(Context& context, Pod pod)
+FailureDetector::FailureDetector(Context& context, Pod pod, const Ring& ring)
     : context_(context),
       pod_(pod),
+      ring_(ring),
       machines_(machines_by_office(context.roster->view(pod))),
       began_(context.now) {
   const std::size_t place =
       std::ranges::find(machines_, context.self.id, &Member::id) - machines_.begin();
   watched_ = place == 0 ? std::vector(machines_.begin() + 1, machines_.end())
                         : std::vector{machines_.front()};
+  // The leader's lease allows for the slack of a report, and its answer may be as old again.
   if (place > kDeputies && place < machines_.size())
-    reserve_ = wake_time(context.settings) + kHeartbeat * place;
+    reserve_ = wake_time(context.settings) + kHeartbeat * place + 2 * ring.slack(context.self.id);
 }
 
 Duration FailureDetector::grace_for_first_word() const {
@@ -77,11 +76,15 @@ Duration FailureDetector::silence(const Member& member) const {
   const std::optional<Time> heard = context_.post.last_heard(member.id);
   const bool is_awake = heard && *heard + 2 * kKeepAwake > began_;
   const Time since = is_awake ? std::max(*heard, began_) : began_ + grace_for_first_word();
-  return context_.now - since - reserve_;
+  // After a tip, the ward has a heartbeat in which to answer before it is a suspect.
+  Time due = since + ring_.slack(member.id);
+  if (const auto tip = tips_.find(member.id); tip != tips_.end() && tip->second > since)
+    due = std::clamp(tip->second + kHeartbeat - suspicious_silence(context_.settings), since, due);
+  return context_.now - due - reserve_;
 }
 
 bool FailureDetector::is_suspect(const Member& member) const {
-  return silence(member) >= suspicious_silence() ||
+  return silence(member) >= suspicious_silence(context_.settings) ||
          (context_.post.is_gone(member.id) && reserve_ == Duration::zero());
 }
 
@@ -93,13 +96,9 @@ void FailureDetector::keep_links_awake() {
   }
 }
 
-Duration FailureDetector::suspicious_silence() const {
-  return context_.settings.dead_after - kTrial - kPatience;
-}
-
 bool FailureDetector::is_at_ease() const {
   return cases_.empty() && std::ranges::all_of(watched_, [&](const Member& member) {
-           return silence(member) + kTurnAtEase < suspicious_silence();
+           return silence(member) + kTurnAtEase < suspicious_silence(context_.settings);
          });
 }
 
@@ -113,6 +112,12 @@ std::vector<Member> FailureDetector::think() {
       convicted.push_back(member);
     }
   }
+  // A ring's guardians notice one crash of several machines at different times. One view serves
+  // all.
+  const bool are_more_to_come = has_ring(context_.roster->view(pod_)) && !convicted.empty() &&
+                                convicted.size() < cases_.size();
+  if (are_more_to_come && gathering_.held(context_.now, true) < kTrial) return {};
+  if (convicted.empty()) gathering_ = {};
   return convicted;
 }
 
@@ -138,6 +143,14 @@ bool FailureDetector::convicts(const Member& suspect) {
 void FailureDetector::confirm(const AlsoSilent& word) {
   const auto found = cases_.find(word.suspect);
   if (found != cases_.end()) found->second.confirmed = context_.now;
+}
+
+void FailureDetector::look_into(const Overdue& tip) {
+  const auto ward = std::ranges::find(watched_, tip.ward, &Member::id);
+  if (ward == watched_.end()) return;
+  Time& tipped = tips_[tip.ward];
+  if (tipped <= context_.post.last_heard(tip.ward).value_or(Time())) tipped = context_.now;
+  context_.post.ask(*ward, Pulse{});
 }
 
 void Witness::receive(const Contact& accuser, const Probe& probe) {

@@ -5,12 +5,9 @@
 // comes of that, as each accuser calls on witnesses, spares and the store.
 #pragma once
 
-#include "protocol/context.hpp"
+#include "protocol/membership/ring.hpp"
 
 namespace polder {
-
-// The machines after the leader, in the order of machines_by_office.
-inline constexpr std::size_t kDeputies = 2;
 
 // Whom a member of that pod asks about a suspect.
 std::vector<Member> witnesses(const Context& context, Pod pod, const Member& suspect);
@@ -18,7 +15,7 @@ std::vector<Member> witnesses(const Context& context, Pod pod, const Member& sus
 // The accuser's side, for one view.
 class FailureDetector {
  public:
-  FailureDetector(Context& context, Pod pod);
+  FailureDetector(Context& context, Pod pod, const Ring& ring);
 
   // The machines that should be evicted.
   std::vector<Member> think();
@@ -27,6 +24,7 @@ class FailureDetector {
   bool is_at_ease() const;
 
   void confirm(const AlsoSilent& word);
+  void look_into(const Overdue& tip);
 
  private:
   struct Case {
@@ -34,7 +32,6 @@ class FailureDetector {
     Throttle probing;
   };
 
-  Duration suspicious_silence() const;
   Duration grace_for_first_word() const;
   Duration silence(const Member& member) const;  // that counts against it
   bool is_suspect(const Member& member) const;
@@ -43,11 +40,14 @@ class FailureDetector {
 
   Context& context_;
   Pod pod_;
+  const Ring& ring_;
   std::vector<Member> machines_;
   std::vector<Member> watched_;
   Time began_;
   Duration reserve_{};  // how long it leaves the leader to the deputies
   Throttle keeping_awake_;
+  ConditionTimer gathering_;
+  std::map<MachineId, Time> tips_;  // the first since each was last heard
   std::map<MachineId, Case> cases_;
 };
 

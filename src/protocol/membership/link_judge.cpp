@@ -81,7 +81,13 @@ void LinkJudge::think(const std::vector<MachineId>& troubles, bool is_empty_hand
   const Time now = context_.now;
   std::erase_if(sounded_, [&](const auto& one) { return now - one.second.asked > kWordLapses; });
   std::erase_if(past_verdicts_, [&](const auto& one) { return now - one.second > kVerdictLapses; });
-  std::erase_if(cases_, [&](const auto& one) { return has_lapsed(one.second); });
+  std::erase_if(cases_, [&](const auto& one) {
+    const Case& trial = one.second;
+    // Its trouble has passed, but other links may have been waiting for their turn.
+    if (trial.is_own && is_bridged(trial) && now - trial.renewed > kWordLapses)
+      next_case_by_ = now + 2 * kSoundingGap;
+    return has_lapsed(trial);
+  });
   open_next_case(troubles);
   for (auto& [peer, trial] : cases_) {
     if (std::ranges::count(troubles, peer) > 0) trial.renewed = now;
@@ -192,6 +198,7 @@ std::string LinkJudge::reason_for(const Case& trial) const {
 }
 
 bool LinkJudge::is_mending() const {
+  if (context_.now < next_case_by_) return true;
   return std::ranges::any_of(cases_ | std::views::values, [&](const Case& trial) {
     return is_bridged(trial) &&
            context_.now - *trial.first_word < length_of_a_trial() + context_.settings.cut_off;

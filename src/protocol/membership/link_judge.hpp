@@ -68,6 +68,7 @@ class LinkJudge {
   bool is_empty_handed_ = false;
   MachineId last_tried_{};
   Throttle opening_;
+  Time next_case_by_;
   std::optional<std::pair<Ruling, Time>> ruling_;
   std::string sickness_;
 };

@@ -16,9 +16,10 @@ Duration silence_of(const Context& context, const Member& member) {
 
 }  // namespace
 
-Duration longest_silence_in(const Context& context, const PodView& view) {
+Duration longest_silence_in(const Context& context, const PodView& view, const Ring& ring) {
   Duration longest{};
-  for (const Member& member : view.seats) longest = std::max(longest, silence_of(context, member));
+  for (const Member& member : view.seats)
+    longest = std::max(longest, silence_of(context, member) - ring.slack(member.id));
   return longest;
 }
 
@@ -29,12 +30,25 @@ void SeatLease::enter_view(const PodView& view) {
   }
 }
 
-void SeatLease::think(const PodView& view) {
-  if (!includes(view.seats, context_.self.id)) return;
-  const Member& leader = view.seats.front();
+// The others may have last heard this machine a heartbeat before it last heard them.
+void SeatLease::renew(Time heard) {
+  lease_.end =
+      std::max(lease_.end, heard - kHeartbeat + context_.settings.dead_after + kLeaseSlack);
+}
+
+// In a ring, orders are too rare for a gap to show that they are stale. So it goes by the last
+// report that the leader is known to have had.
+void SeatLease::note_orders(const Orders& orders) {
+  leaders_silence_ = orders.longest_silence;
+  if (orders.answers) renew(Time(*orders.answers) - leaders_silence_);
+}
+
+void SeatLease::think(const PodView& view, const Ring& ring) {
+  if (!includes(view.seats, context_.self.id) || ring.includes(context_.self.id)) return;
+  const Member& leader = leader_of(view);
   const bool leads = leader.id == context_.self.id;
   const Duration silence =
-      leads ? longest_silence_in(context_, view) : silence_of(context_, leader);
+      leads ? longest_silence_in(context_, view, ring) : silence_of(context_, leader);
   const Time heard = context_.now - silence;
   if (heard <= heard_.value_or(Time())) return;
   const Duration dead_after = context_.settings.dead_after;
@@ -44,9 +58,7 @@ void SeatLease::think(const PodView& view) {
   heard_ = heard;
   really_heard_ = really_heard;
   if (really_heard < trusted_from_) return;
-  const Duration carried = leads ? Duration() : leaders_silence_;
-  // The others may have last heard this machine a heartbeat before it last heard them.
-  lease_.end = std::max(lease_.end, really_heard - carried - kHeartbeat + dead_after + kLeaseSlack);
+  renew(really_heard - (leads ? Duration() : leaders_silence_));
 }
 
 }  // namespace polder

@@ -3,7 +3,7 @@
 // agent/changes/fence.hpp enforces it. See journal/leases.md.
 #pragma once
 
-#include "protocol/context.hpp"
+#include "protocol/membership/ring.hpp"
 #include "protocol/status.hpp"
 
 namespace polder {
@@ -14,20 +14,21 @@ inline constexpr Duration kLeaseSlack = std::chrono::seconds(1);
 
 // A leader needs all members, and a member the leader. Then no two that are cut off together keep
 // each other's leases, and a lease hardly ever lapses unless the pod rolls back anyway.
-Duration longest_silence_in(const Context& context, const PodView& view);
+Duration longest_silence_in(const Context& context, const PodView& view, const Ring& ring);
 
 class SeatLease {
  public:
   explicit SeatLease(const Context& context) : context_(context) {}
 
   void enter_view(const PodView& view);
-  void note_orders(Duration longest_silence) { leaders_silence_ = longest_silence; }
-  void think(const PodView& view);
+  void note_orders(const Orders& orders);
+  void think(const PodView& view, const Ring& ring);
 
   const Lease& lease() const { return lease_; }
 
  private:
   Time real_now() const { return context_.now + context_.paused_for; }
+  void renew(Time heard);
 
   const Context& context_;
   Lease lease_;

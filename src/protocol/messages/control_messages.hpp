@@ -177,8 +177,10 @@ struct Report {
   Duration draining_for{};
   Duration paused_for{};         // in all its life
   std::optional<Duration> echo;  // `sent_at` of its last orders, plus the time since they came
+  Duration sent_at{};            // these two in a ring: by its clock, with its pauses
+  std::uint64_t beats = 0;       // as in ReportTimer. The leader answers each new one
   POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, has_an_idle_seat,
-                has_a_second_try, paused_for, echo, draining_for)
+                has_a_second_try, paused_for, echo, draining_for, sent_at, beats)
 };
 
 // One pod as the other pods see it.
@@ -294,9 +296,10 @@ struct Orders {
   Duration sent_at{};               // by the leader's clock
   bool has_an_idle_seat = false;    // the pod
   bool has_a_second_try = false;
-  Duration longest_silence{};  // of its members, for their leases
+  Duration longest_silence{};       // of its members, for their leases
+  std::optional<Duration> answers;  // in a ring, `sent_at` of the receiver's last report
   POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat,
-                has_a_second_try, longest_silence)
+                has_a_second_try, longest_silence, answers)
 };
 
 // A view that the store has committed, passed on in case the receiver's watch is behind.
@@ -335,6 +338,12 @@ struct Probe {
 struct AlsoSilent {
   MachineId suspect{};
   POLDER_FIELDS(suspect)
+};
+
+// From a guardian to its leader.
+struct Overdue {
+  MachineId ward{};
+  POLDER_FIELDS(ward)
 };
 
 // Tries a link with a frame of several full packets.

@@ -40,15 +40,17 @@ struct Bundle {
   POLDER_FIELDS(letters)
 };
 
-using LetterBody =
-    std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
-                 Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending,
-                 ObservationMessage, Bundle, Forewarning, ReadingImage, CauseMessage, LinkWord>;
+using LetterBody = std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces,
+                                Mirrored, Report, Orders, Bulletin, ViewNews, Pulse, StandingBy,
+                                Gone, Probe, AlsoSilent, Ending, ObservationMessage, Bundle,
+                                Forewarning, ReadingImage, CauseMessage, LinkWord, Overdue>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {
   Pod pod{};
   ViewNumber view{};
+
+  bool operator==(const Postmark&) const = default;
   POLDER_FIELDS(pod, view)
 };
 

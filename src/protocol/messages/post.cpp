@@ -111,6 +111,7 @@ bool Post::accept(const Letter& letter) {
   sender.heard = last_heard_anybody_ = now_;
   if (!letter.from.via || !sender.was_asked_directly) sender.first_asked.reset();
   sender.gone = false;
+  sender.postmark = letter.postmark;
   sender.probe_time = letter.probe_time;
   sender.is_kept_out = letter.is_kept_out;
   sender.does_disk_stand = letter.does_disk_stand;
@@ -180,6 +181,11 @@ ProbeTime Post::probe_time_of(MachineId id) const {
 bool Post::is_kept_out(MachineId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second.is_kept_out;
+}
+
+bool Post::shares_view(MachineId id) const {
+  const auto found = peers_.find(id);
+  return id == self_.id || (found != peers_.end() && found->second.postmark == postmark_);
 }
 
 Post::Census Post::census(Duration span) const {

@@ -77,6 +77,7 @@ class Post {
   bool is_gone(MachineId id) const;             // for certain, and its memory with it
   ProbeTime probe_time_of(MachineId id) const;  // as of its last letter
   bool is_kept_out(MachineId id) const;         // likewise
+  bool shares_view(MachineId id) const;         // likewise, with this machine
 
   bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
   Duration silence(MachineId id) const;  // since it began to owe one, until that question lapses
@@ -101,6 +102,7 @@ class Post {
     std::uint64_t standing_sent = 0;
     std::uint64_t standing_heard = 0;
     std::uint64_t standing_missed = 0;
+    std::optional<Postmark> postmark;
     ProbeTime probe_time{};
     bool is_kept_out = false;
     bool does_disk_stand = false;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/membership/ring.hpp"
+
 namespace polder {
 namespace {
 
@@ -62,6 +64,10 @@ std::optional<std::map<Seat, MachineId>> find_logs(const Testimonies& testimonie
   return sources;
 }
 
+Duration testimony_gap(const PodView& view) {
+  return has_ring(view) ? repeat_gap(view) : kPatience;
+}
+
 LogArbiter::LogArbiter(Context& context, Pod pod)
     : context_(context), pod_(pod), view_(context.roster->view(pod)) {
   if (view_.number == ViewNumber{}) ruling_.emplace();
@@ -114,12 +120,13 @@ void LogArbiter::rule() {
   ruling_->all_know = std::ranges::all_of(view_.seats, [&](const Member& m) { return knows(m); });
   if (ruling_ == before) return;
   for (const Member& machine : machines_of(view_)) tell(machine);
-  reminding_.hold_until(context_.now + kPatience);
+  reminding_.hold_until(context_.now + testimony_gap(view_));
 }
 
 void LogArbiter::think() {
   if (!ruling_) return rule();
-  if (!ruling_->observes || ruling_->all_know || !reminding_.allows(context_.now, kPatience))
+  if (!ruling_->observes || ruling_->all_know ||
+      !reminding_.allows(context_.now, testimony_gap(view_)))
     return;
   for (const Member& machine : machines_of(view_)) {
     if (!knows(machine)) tell(machine);

@@ -11,6 +11,9 @@ std::optional<std::map<Seat, MachineId>> find_logs(
     const std::map<MachineId, LogTestimony>& testimonies, const std::vector<Member>& seated,
     Range<Seat> seats);
 
+// How often a testimony or a ruling is repeated.
+Duration testimony_gap(const PodView& view);
+
 class LogArbiter {
  public:
   LogArbiter(Context& context, Pod pod);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/ring.hpp"
+
 namespace polder {
 
 void Observations::enter_view() {
@@ -31,7 +33,7 @@ void Observations::enter_view() {
     history_.clear();
     is_informed_ = false;
   }
-  if (view.seats.front().id == context_.self.id) arbiter_.emplace(context_, pod_);
+  if (leader_of(view).id == context_.self.id) arbiter_.emplace(context_, pod_);
   if (view_ == ViewNumber{}) obey({});
 }
 
@@ -67,8 +69,11 @@ void Observations::note_observing() {
 }
 
 void Observations::testify() {
+  const PodView& view = context_.roster->view(pod_);
+  // It would be dropped, and a ring is slow to repeat itself.
+  if (has_ring(view) && !context_.post.shares_view(leader_of(view).id)) return;
   const bool is_settled = ruling_ && (!observes_ || ruling_->all_know);
-  if (is_settled || !testifying_.allows(context_.now, kPatience)) return;
+  if (is_settled || !testifying_.allows(context_.now, testimony_gap(view))) return;
   LogTestimony testimony{
       .observes = observes_, .is_informed = is_informed_, .has_ruling = ruling_.has_value()};
   // Whether or not it knows of any value: all who knew may have left, or none may be left to deny

@@ -5,6 +5,9 @@
 namespace polder {
 namespace {
 
+// In a tree, whose inner seats are asked by many.
+constexpr Duration kLongestGapBetweenQuestions = 1s;
+
 std::size_t parent_of(std::size_t place, BarrierShape shape) {
   return (place - shape.top_seats) / shape.fan_out;
 }
@@ -65,6 +68,7 @@ void Barrier::contribute(Round round, const Count& own, bool is_closed) {
 
 void Barrier::want(Round round, Duration patience) {
   if (round <= floor_ || !wanted_.insert(round).second) return;
+  rounds_[round].wanted = context_.now;
   const Time due = rounds_[round].contributed.value_or(context_.now) + patience;
   rounds_[round].asking.hold_until(due);
   if (due <= context_.now) chase();
@@ -181,7 +185,12 @@ void Barrier::chase() {
   });
   for (const Round round : wanted_) {
     State& state = rounds_[round];
-    if (!state.asking.allows(context_.now, kHeartbeat)) continue;
+    // The longer a round has stood, the likelier that somebody is late, and nothing lost.
+    const Duration stood = context_.now - state.wanted;
+    const Duration gap = group_.count > top_.count
+                             ? std::clamp<Duration>(stood, kHeartbeat, kLongestGapBetweenQuestions)
+                             : kHeartbeat;
+    if (!state.asking.allows(context_.now, gap)) continue;
     for (const Seat child : children_) ask(child, round);
     for (const Seat above : parent_ ? Range<Seat>{*parent_, 1} : top_) ask(above, round);
   }

@@ -84,6 +84,7 @@ class Barrier {
     Sum top;    // the subtotals of the top seats
     std::optional<Count> total;
     std::optional<Time> contributed;
+    Time wanted;
     bool is_closed = false;
     Throttle asking;
     std::map<Seat, std::uint32_t> attempts;  // at getting a large count again

@@ -25,7 +25,7 @@ class DrawnPod {
       nodes_.at(number).emplace(number, now, view_);
       nodes_[number]->next_beat = now + draw(kHeartbeat);
     }
-    run_for(1s);
+    run_for(has_ring(view_) ? 2s : 1s);
   }
 
   Duration draw(Duration most) { return kTick * (random_() % (most / kTick + 1)); }

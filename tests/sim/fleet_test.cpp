@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Machines, Roles, testing::Values(256, 1024));
 TEST_P(Roles, KeepToTheirBudgets) {
   const std::map<std::string, Rate> budgets{{"root", {850, 1300e3}}, {"leader", {750, 1300e3}},
                                             {"deputy", {300, 80e3}}, {"keeper", {200, 50e3}},
-                                            {"member", {200, 50e3}}, {"spare", {20, 3e3}}};
+                                            {"member", {300, 50e3}}, {"spare", {20, 3e3}}};
   const RoleReport report = measure_roles(GetParam(), 1);
   for (const RoleCosts& phase : {report.stepping, report.waiting, report.recovering}) {
     for (const auto& [role, budget] : budgets) {

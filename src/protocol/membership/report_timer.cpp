@@ -11,7 +11,7 @@ ReportTimer::ReportTimer(const Context& context, Pod pod, const Ring& ring)
   if (beats_ == 0) return;
   const std::vector<Member>& seats = context.roster->view(pod).seats;
   const auto place = std::ranges::find(seats, context.self.id, &Member::id) - seats.begin();
-  beating_.hold_until(context.now + gap_ * (place + 1) / std::ssize(seats));
+  beating_.hold_until(context.now_with_pauses() + gap_ * (place + 1) / std::ssize(seats));
 }
 
 // A full log holds the workers up, and only fresh positions can free it.
@@ -19,7 +19,7 @@ bool ReportTimer::is_due(bool has_news, bool is_pressed, bool is_any_log_full) {
   const Time now = context_.now;
   if (beats_ == 0)
     return beating_.allows(now, is_pressed ? kHeartbeat / 10 : kHeartbeat) || has_news;
-  const bool is_beat = beating_.allows(now, gap_);
+  const bool is_beat = beating_.allows(context_.now_with_pauses(), gap_);  // as its lease runs
   beats_ += is_beat ? 1 : 0;
   // A leader drops reports until it has entered the view. It then calls the ring.
   if (!is_called_) {

@@ -51,7 +51,7 @@ bool Ring::is_overdue(const Member& ward, Duration from_now) const {
 }
 
 void Ring::think() {
-  if (guardian_ && pulsing_.allows(context_.now, kPulseGap))
+  if (guardian_ && pulsing_.allows(context_.now_with_pauses(), kPulseGap))
     context_.post.send(*guardian_, Pulse{});
   const auto is_due = [&](const Member& ward) { return is_overdue(ward, {}); };
   if (std::ranges::none_of(wards_, is_due) || !tipping_.allows(context_.now, kPulseGap)) return;

@@ -19,11 +19,13 @@ There are three searches: for seams, for rectangles, and for holes of any shape 
 
 The check adds no loop to the job, since a saved forecast finds its place by its loops. It runs in the one that reads the initial water, on the bed that is already in memory. So a resume never meets it, and a terrain without NODATA costs one pass over memory.
 
+The search for holes has had three rules. [The third](#judging-by-the-water-held-back) is today's.
+
 ## What real terrain did to the first rule
 
 The first rule refused every valley with a pond of 0.5 m by 100 m. It passed all made-up cases. I then punched NODATA into the published terrains, with no inflow, and counted up to eight refusals in each:
 
-| terrain and NODATA | first rule | now |
+| terrain and NODATA | first rule | second rule |
 |---|---|---|
 | the five as they are | 0 | 0 |
 | Carlisle at 10 m and 5 m, 5,000 houses at random | 8 or more each | 0 |
@@ -33,19 +35,44 @@ The first rule refused every valley with a pond of 0.5 m by 100 m. It passed all
 | Malpasset without its highest 20% | 4 | 0 |
 | Carlisle without its highest 20% or lowest 15%, Malpasset without its lowest 15% | refused | refused: embankments and rivers of NODATA are long and thin, or close valleys |
 
-Real houses stand across ditches all the time. So a hole among many is now refused only if an inflow's river meets it, or if it is much larger than a house. Others get a notice.
+Real houses stand across ditches all the time. So the second rule refused a hole among many only if an inflow's river met it, or if it was much larger than a house. Others got a notice.
 A seam must be twice as long where other NODATA lies beside it.
 
-`bench/coast.py` cuts its land off across river valleys, in ragged patches, under rain. By shape those are holes across valleys: 12 of 16 small coasts had one. Only the scenario tells them apart, so a model of a sea with no outflow takes such holes as meant unless a river meets them.
-That is the rule's weakest part. Of 56 coasts of 64 to 2,048 cells, two were then refused. One had a patch whose sides were straight for 16 rows from the grid's edge, so such a rectangle now needs 96 rows or a far side.
+`bench/coast.py` cuts its land off across river valleys, in ragged patches, under rain. By shape those are holes across valleys: 12 of 16 small coasts had one. Only the scenario tells them apart, so a model of a sea with no outflow took such holes as meant unless a river met them.
+That was the rule's weakest part. Of 56 coasts of 64 to 2,048 cells, two were then refused. One had a patch whose sides were straight for 16 rows from the grid's edge, so such a rectangle now needs 96 rows or a far side.
 The other, of 64 cells, has a thin strip along its ridge, and is still refused.
 
 I also tried to count an outflow on the grid's edge as no way out for a pond, to catch wide seams beside a river. On paper that refused a clipped canal in the tests, so it went.
+
+## Judging by the water held back
+
+The second rule erred both ways. A bridge among houses, or a hole above a sea with no outflow, dammed rain with status 0. Four cells of NODATA on rough ground were refused because they were alone.
+Both came from judging a hole by its size and its neighbours. The third rule asks how much water it holds back, and whether the forecast has that much. [The manual](../docs/flood-gaps.md) has the thresholds.
+
+| option | verdict |
+|---|---|
+| Fill all hollows of the grid with and without the gaps, and compare | Exact, and so the tests' oracle. It needs the whole grid in one place. Not built |
+| The pond's volume above the far side's level | Built first. It counted a neighbouring basin into which a puddle spills, and crossed ridges inside chains of houses. It refused 1 of 36 small coasts that had run, and 13 of 36 at 1,800 s, and the outlines of Malpasset and Test 8A |
+| Only water that would drain through the gap and fall by 0.5 m, above the highest ground on the straight way across | Chosen. With the outline's rule below, it refused none of 24 such coasts, and 1 of 24 at 1,800 s. I did not measure the three changes apart |
+| A threshold of 5,000 or 10,000 m³ | The same verdicts as 2,000 m³ on all 43 punched terrains, so the strictest stayed |
+| Leave out the forecast's water | The patches of `coast` do cut off rivers. Only its 600 s of rain, too little to fill a pond, tells them from a hole that matters. Not built |
+| Take a hole in an embankment for a house unless a channel leads to it | It would pass a missing underpass in silence. Not built |
+
+I expected random houses to pass, and they do not. On Carlisle, some of 5,000 take the place of an embankment's crest or close a gully. No file tells such a house from a missing bridge, and the pond is real, so it is refused.
+The same holds for Carlisle's raised objects, and for houses in Malpasset's gorges, on cells of 20 m. With houses kept off banks and channels, Carlisle passes at 10 m and 5 m, and Malpasset still does not. Merewether and Test 8A pass with every kind of NODATA that I punched, three of which the second rule refused.
+
+Two judgements by shape remain. A courtyard is no pond, or a surge would refuse every closed block of houses. And a survey's outline cuts off side valleys everywhere, so rain counts there only if the NODATA parts the ground altogether.
+
+The price is that `coast` is no longer exempt. Of 60 coasts of 64 to 1,100 cells, two more are refused, of 200 and 300 cells, where a patch closes a river that lies below the sea. Longer rain fills ponds behind the patches of larger ones too.
+
+Adding up the rain of a whole catchment took 10 s on Merewether's 1 m cells with a coast of NODATA. The catchment now doubles until it brings enough.
 
 ## Cost
 
 On `coast` with 41 million cells, a run of 30 steps took 9.1 s of CPU before and 10.6 s with the first rule, in one run each on a busy host. A profile gave the map's look-ups 2%.
 Where rivers are NODATA on a flat plain, the first search took 10 s and more for Carlisle at 5 m. It tried each far shore in quadratic time, and followed ponds whose verdict could not matter. It now takes under 4 s there, which is still the worst case seen.
+
+With the third rule, a profile of `--check` on `coast` with 67 million cells gave these searches 1.0 s of 13.1 s of CPU. The second rule had 2.3 s of 13.4 s. That is one run each.
 
 ## Filling
 

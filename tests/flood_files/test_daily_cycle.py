@@ -33,7 +33,7 @@ def scenario(folder, name, keys, rain='"rain.csv"'):
     path = folder / f"{name}.toml"
     path.write_text(
         f"""
-        terrain = {{file = "dem.tif", walls = "all"}}
+        terrain = "dem.tif"
         manning = 0.04
         gauge_every = 50
         inflow = [{{x = {WEST + 200}, y = {NORTH - 200}, radius = 30, discharge = 2}}]

@@ -138,12 +138,13 @@ def test_buildings_and_coasts_stay_walls(tmp_path, kind, seed):
     lab = Lab(tmp_path, f"{seed} {kind}")
     for _ in range(4):
         land = Land(lab, "river", lab.pick(0, 2 * np.pi))
-        land.keys["duration"] = 1
         gaps = meant(kind, land, lab.pick)
         scenario = land.write(gaps)
+        outcome = flood(scenario, "--check")
+        assert outcome.status == 0, outcome.stderr
         # Nor does filling the seams touch them.
         for options in [], ["--set", "terrain.fill=seams"]:
-            outcome = flood(scenario, *options)
+            outcome = flood(scenario, "--set", "duration=1", *options)
             assert outcome.status == 0, outcome.stderr
             assert np.array_equal(
                 read_raster(scenario.parent / "out/final_depth.tif") == NODATA, gaps

@@ -55,7 +55,7 @@ class Forecast {
       const Slice own = fields_.stencil().own(step);
       check_rain_grids(problem_, window_of(own.box()));
       const Plane<const float> bed = fields_.ground(own).bed;
-      if (problem_.check_gaps) tell(problem_.check_gaps(problem_, bed.window, bed));
+      if (problem_.check_gaps) problem_.check_gaps(problem_, bed.window, bed);
       read_initial_water(problem_, bed, fields_.next_water(own));
       if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes());
       if (recorder_) recorder_->start(step, own);

@@ -233,10 +233,10 @@ struct Requirement {
 
 struct Problem;
 
-// Throws InputError if NODATA among `cells` dams water unasked, and else returns any notices. The
-// part of the bed that is `known` is not read again. A forecast that resumes is not checked again.
-using GapCheck = std::function<std::vector<std::string>(const Problem& problem, const Window& cells,
-                                                        const Plane<const float>& known)>;
+// Throws InputError if NODATA among `cells` dams water unasked. The part of the bed that is `known`
+// is not read again. A forecast that resumes is not checked again.
+using GapCheck = std::function<void(const Problem& problem, const Window& cells,
+                                    const Plane<const float>& known)>;
 
 // Everything that decides a forecast, in cells, metres and seconds.
 struct Problem {

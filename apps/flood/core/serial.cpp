@@ -96,7 +96,7 @@ Summary run_serial(const Problem& given, Results* results) {
   const Problem& problem = updates.problem();
   const Window grid = problem.grid();
   check_rain_grids(problem, grid);
-  if (problem.check_gaps) tell(problem.check_gaps(problem, grid, {}));
+  if (problem.check_gaps) problem.check_gaps(problem, grid, {});
   const std::vector<Finding> findings = search_cells(problem, grid);
   check_findings(problem, findings);
   tell(remarks_on(problem, findings));

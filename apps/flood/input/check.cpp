@@ -100,7 +100,7 @@ std::string check_scenario(const ScenarioSource& source, int threads) {
     for (const RainGrid& rain : problem.rain_grids)
       mistakes.attempt([&] { check_rain_grid(rain, problem.grid()); });
     if (problem.check_gaps)
-      mistakes.attempt([&] { tell(problem.check_gaps(problem, problem.grid(), {})); });
+      mistakes.attempt([&] { problem.check_gaps(problem, problem.grid(), {}); });
     check_requirements(problem, mistakes);
   }
   mistakes.refuse_if_any();

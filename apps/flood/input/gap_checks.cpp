@@ -1,12 +1,10 @@
 #include "input/gap_checks.hpp"
 
 #include <algorithm>
-#include <future>
 #include <limits>
 #include <set>
 #include <span>
 
-#include "core/outlets.hpp"
 #include "core/parallel.hpp"
 #include "input/gap_dams.hpp"
 #include "input/gap_shapes.hpp"
@@ -16,7 +14,6 @@
 namespace flood {
 namespace {
 
-constexpr double kMostSetUp = 2;     // m, of a sea above its held level
 constexpr Index kLongestDike = 128;  // cells each way from a pipe that passes through it
 
 Field from_memory(const Field& field, const Plane<const float>& known) {
@@ -29,84 +26,10 @@ Field from_memory(const Field& field, const Plane<const float>& known) {
   };
 }
 
-// The scenario has given its water a way out.
-bool is_drained(const Problem& problem, const Spot& foot, const Dam& dam) {
-  const std::set<Spot> pond(dam.pond.begin(), dam.pond.end());
-  for (const Pipe& pipe : problem.pipes) {
-    for (const auto& [from, to] : pipe.strands) {
-      if (pond.contains({from.row, from.column}) || pond.contains({to.row, to.column})) return true;
-    }
-  }
-  const auto is_in_pond = [&](const Outlet& one) { return pond.contains({one.row, one.column}); };
-  return std::ranges::any_of(find_outlets(problem, foot.cell().grown(kWidestSeam) & problem.grid()),
-                             is_in_pond);
-}
-
-bool is_below_sea(const Problem& problem, double floor) {
-  double highest = problem.initial_level.value_or(-kWall);
-  for (const Level& level : problem.levels) {
-    for (const LevelPoint& point : level.points) {
-      if (point.level.feed && !problem.feeds[*point.level.feed].is_editable) return true;
-      highest = std::max(highest, std::ranges::max(point.level.values));
-    }
-  }
-  return floor < highest + kMostSetUp;
-}
-
-// The ponds that the inflows fill on their ways. Each way is followed when it is first needed.
-class Rivers {
- public:
-  explicit Rivers(const Problem& problem) {
-    for (const Inflow& inflow : problem.inflows) {
-      const Window& cells = inflow.cells[inflow.cells.size() / 2];
-      const Spot at{(cells.top + cells.bottom) / 2, (cells.left + cells.right) / 2};
-      const auto height = once([&problem, at] { return values_of(problem.bed, at.cell())[0]; });
-      const auto follow = [&problem, at, height] {
-        Spill spill(problem, {height.get(), at.row, at.column});
-        return course_of(spill);
-      };
-      all_.emplace_back(height, once(follow));
-    }
-  }
-
-  bool gather_at(const Finding& foot, double rise) const {
-    const auto holds = [&](const Pond& pond) {
-      return pond.level >= foot.value + rise &&
-             std::ranges::binary_search(pond.cells, foot, std::less());
-    };
-    return std::ranges::any_of(all_, [&](auto river) {
-      return river.first.get() > foot.value - kMostSetUp &&
-             std::ranges::any_of(river.second.get().ponds, holds);
-    });
-  }
-
- private:
-  template <class Task>
-  static std::shared_future<std::invoke_result_t<Task>> once(const Task& task) {
-    return std::async(std::launch::deferred, task).share();
-  }
-
-  std::vector<std::pair<std::shared_future<float>, std::shared_future<Course>>> all_;
-};
-
-// Of a dam that no river meets. Houses stand across ditches, and surveys end across valleys.
-bool looks_unmeant(const Problem& problem, double floor, const HoleKind& hole) {
-  const bool meets_sea = !problem.levels.empty() && is_below_sea(problem, floor);
-  // A model of a sea has no outflow, so rain gathers in every valley that its survey cuts off.
-  const bool has_lake = problem.initial_depth && !problem.earlier.east;
-  if (!problem.levels.empty() && problem.outflows.empty() && !has_lake) {
-    const auto has_grids_of_rain = [](const Feed& feed) { return feed.grids != nullptr; };
-    const bool has_rain = !problem.rains.empty() || !problem.rain_grids.empty() ||
-                          std::ranges::any_of(problem.feeds, has_grids_of_rain);
-    if (!meets_sea || (has_rain && !(hole.is_alone && hole.is_enclosed))) return false;
-  }
-  return hole.is_enclosed ? hole.is_alone || hole.is_large : hole.is_alone && meets_sea;
-}
-
 class GapSearch {
  public:
-  GapSearch(const Terrain& terrain, const Problem& problem, const Field& bed, const Rivers& rivers)
-      : terrain_(terrain), problem_(problem), bed_(bed), rivers_(rivers) {}
+  GapSearch(const Terrain& terrain, const Problem& problem, const Field& bed, const GapWater& water)
+      : terrain_(terrain), problem_(problem), bed_(bed), water_(water) {}
 
   // Throws InputError at a seam or a missing tile. Their remedies do more than that of a dam, so
   // dams are only noted.
@@ -132,7 +55,6 @@ class GapSearch {
   }
 
   std::string refusal;
-  std::string notice;
 
  private:
   bool is_in_seam(const Spot& gap, double cell_metres) {
@@ -173,24 +95,13 @@ class GapSearch {
 
   void note_dam(const Spot& foot) {
     if (!refusal.empty() || std::ranges::any_of(problem_.outflows, &Outflow::is_spillway)) return;
-    const Finding floor{map_[foot], foot.row, foot.column};
-    const auto dam = dam_at(map_, foot, problem_.cell_size, [&](const HoleKind& kind) {
-      return (notice.empty() && looks_for_notice_-- > 0) ||
-             looks_unmeant(problem_, floor.value, kind) || rivers_.gather_at(floor, 0);
-    });
-    if (!dam || is_drained(problem_, foot, *dam)) return;
-    const Spot way =
-        *std::ranges::find_if(kWays, [&](const Spot& one) { return map_.is_gap(foot + one); });
-    const bool is_refused =
-        looks_unmeant(problem_, floor.value, dam->kind) || rivers_.gather_at(floor, dam->rise);
-    std::string& text = is_refused ? refusal : notice;
-    if (!text.empty()) return;
-    text = words(
-        foot + way,
-        fmt::format(
-            "closes a valley that goes on at {}, so that water would stand there over {:g} m deep",
-            position(dam->beyond), dam->rise),
-        dam->hole);
+    const auto dam = dam_at(problem_, map_, water_, foot);
+    if (!dam) return;
+    refusal = words(dam->gap,
+                    fmt::format("closes a valley that goes on at {}. It can hold back over {:.0f} "
+                                "m3 of this forecast's water, over {:g} m deep",
+                                position(dam->beyond), dam->held, dam->rise),
+                    dam->hole);
   }
 
   std::string position(const Spot& at) const {
@@ -222,8 +133,7 @@ class GapSearch {
   const Terrain& terrain_;
   const Problem& problem_;
   const Field& bed_;
-  const Rivers& rivers_;
-  int looks_for_notice_ = 32;  // each may take milliseconds
+  const GapWater& water_;
   HeightMap map_{problem_.grid(), [this](const Window& window) {
                    const std::vector<float> bed = values_of(bed_, window);
                    std::vector<double> heights(bed.begin(), bed.end());
@@ -238,22 +148,19 @@ GapCheck gap_check(const Terrain& terrain) {
   if (terrain.raster().file().walls.has_word) return nullptr;
   return [terrain](const Problem& problem, const Window& cells, const Plane<const float>& known) {
     const Field bed = from_memory(problem.bed, known);
-    const Rivers rivers(problem);
+    const GapWater water(problem);
     const std::vector<Window> parts = tiles_of(cells & problem.grid(), 512, 1024);
-    std::vector<std::pair<std::string, std::string>> found(parts.size());
+    std::vector<std::string> found(parts.size());
     in_parallel(parts.size(), [&](std::size_t part) {
-      GapSearch search(terrain, problem, bed, rivers);
+      GapSearch search(terrain, problem, bed, water);
       for (const Window& tile :
            tiles_of(parts[part], HeightMap::kTileRows, HeightMap::kTileColumns))
         search.search(tile);
-      found[part] = {search.refusal, search.notice};
+      found[part] = search.refusal;
     });
-    std::vector<std::string> notices;
-    for (const auto& [refusal, notice] : found) {
+    for (const std::string& refusal : found) {
       if (!refusal.empty()) throw InputError(refusal);
-      if (notices.empty() && !notice.empty()) notices.push_back(notice);
     }
-    return notices;
   };
 }
 

@@ -1,163 +1,98 @@
 #include "input/gap_dams.hpp"
 
 #include <algorithm>
-#include <cstdint>
 #include <set>
-#include <span>
 
-#include "core/parallel.hpp"
+#include "input/ground_search.hpp"
+#include "input/watercourse.hpp"
 
 namespace flood {
 namespace {
 
-constexpr double kLeastRise = 0.5;  // m. Less is a puddle behind a house
-constexpr int kMostDoublings = 7;
-constexpr double kDeepestPool = 2;  // m. Water that finds lower ground than that runs away
+// A dam holds back at least all of these. Less is a puddle behind a house.
+constexpr double kLeastRise = 0.5;     // m
+constexpr double kLeastVolume = 2000;  // m3
+constexpr double kLeastCells = 32;     // times that rise, since coarse ground has coarse hollows
 
-// A valley is at least so long on both sides of its dam.
-constexpr double kLeastValley = 100;  // m
-constexpr Index kLeastValleyCells = 12;
-constexpr Index kMostValleyCells = 64;
+constexpr double kDeepestPool = 2;        // m. Water that finds lower ground than that runs away
+constexpr double kTolerance = 1e-6;       // m
+constexpr double kWidestCourtyard = 150;  // m, each way from the gap
 
 // In cells. Most holes are buildings, and are done with after a short look.
 constexpr Index kShortLook = 40;
 constexpr Index kWidestHole = 256;
 constexpr Index kSight = kWidestHole + 32;  // so a way round a round hole is in sight
 constexpr Index kLongestRay = 1 << 14;
-
-constexpr std::span<const Spot> kSides = std::span(kWays).first<4>();
-
-// The cells that can be reached from one, up to some distance along the rows and columns.
-class Patch {
- public:
-  // It ends early at the first cell for which `is_enough` holds.
-  Patch(const Spot& from, Index radius, std::span<const Spot> ways, const auto& admits,
-        const auto& is_enough)
-      : square_(from.cell().grown(radius)), marks_(square_.size()), cells_{from} {
-    marks_[place(from)] = true;
-    for (std::size_t next = 0; next < cells_.size(); ++next) {
-      const Spot cell = cells_[next];
-      bounds_ = bounds_ | cell.cell();
-      has_ended_early_ = is_enough(cell);
-      if (has_ended_early_) return;
-      for (const Spot& way : ways) {
-        const Spot to = cell + way;
-        if (!square_.contains(to.row, to.column) || marks_[place(to)] || !admits(to)) continue;
-        marks_[place(to)] = true;
-        cells_.push_back(to);
-      }
-    }
-  }
-
-  Patch(const Spot& from, Index radius, std::span<const Spot> ways, const auto& admits)
-      : Patch(from, radius, ways, admits, [](const Spot&) { return false; }) {}
-
-  bool has(const Spot& at) const {
-    return square_.contains(at.row, at.column) && marks_[place(at)];
-  }
-  const std::vector<Spot>& cells() const { return cells_; }
-  const Window& bounds() const { return bounds_; }
-  bool has_ended_early() const { return has_ended_early_; }
-  bool is_whole() const { return (bounds_.grown(1) & square_) == bounds_.grown(1); }
-
- private:
-  Index place(const Spot& at) const {
-    return (at.row - square_.top) * square_.columns() + at.column - square_.left;
-  }
-
-  Window square_;
-  std::vector<bool> marks_;
-  std::vector<Spot> cells_;
-  Window bounds_;
-  bool has_ended_early_ = false;
-};
-
-bool is_beside_gap(HeightMap& map, const Spot& at) {
-  return std::ranges::any_of(kWays, [&](const Spot& way) { return map.is_gap(at + way); });
-}
+constexpr Index kLeastValley = 12;
 
 class DamSearch {
  public:
-  DamSearch(HeightMap& map, const Spot& foot, double cell_metres)
-      : map_(map),
+  DamSearch(const Problem& problem, HeightMap& map, const Spot& foot)
+      : problem_(problem),
+        map_(map),
         foot_(foot),
         floor_(map[foot]),
-        length_(std::clamp<Index>(std::llround(kLeastValley / cell_metres), kLeastValleyCells,
-                                  kMostValleyCells)) {}
+        area_(problem.cell_size * problem.cell_size),
+        least_(std::max(kLeastVolume / area_, kLeastCells * kLeastRise)) {}
 
-  std::optional<Dam> find(const std::function<bool(const HoleKind&)>& matters) {
-    const auto is_lower = [&](const Spot& at) {
-      return std::pair(map_[at], at) < std::pair(floor_, foot_);
-    };
+  std::optional<Dam> find(const GapWater& water) {
+    const auto is_lower = [&](const Spot& at) { return rank(at) < rank(foot_); };
     const auto has_lower_shore = [&](const Spot& way) {
-      return is_lower(foot_ + way) && is_beside_gap(map_, foot_ + way);
+      return is_lower(foot_ + way) && is_beside_gap(foot_ + way);
     };
     if (std::ranges::any_of(kSides, has_lower_shore)) return std::nullopt;
     const Patch shore = low_shore(foot_, is_lower);
     if (shore.has_ended_early()) return std::nullopt;
-    const Patch near = hole(shore, kShortLook);
-    const std::vector<Spot> ways =
-        near.is_whole() ? ways_on(near.cells(), shore) : std::vector<Spot>();
-    if (near.is_whole() && ways.empty()) return std::nullopt;
-    if (!pond(ways, length_)) return std::nullopt;
+    if (const Patch near = hole(shore, kShortLook); near.is_whole()) {
+      const auto is_near_by_ground = [&](const Spot& far) { return has_short_way_round(far); };
+      if (std::ranges::all_of(far_shores(near, shore), is_near_by_ground)) return std::nullopt;
+    }
 
-    if (near.is_whole() && !matters(kind_of(near, kShortLook))) return std::nullopt;
+    // No far shore gives a smaller pond than this one.
+    Basin basin(map_, foot_, kSight);
+    const auto least = pond_at(basin, level_that_counts(basin, floor_), std::nullopt);
+    if (!least || !water.fills(map_, *least, Sources::kAll) || is_courtyard(foot_))
+      return std::nullopt;
+
     const Patch wide = hole(shore, kWidestHole);
-    HoleKind kind = kind_of(wide, kWidestHole);
-    const auto found = matters(kind) ? pond(ways, kSight) : std::nullopt;
-    const auto beyond = found ? way_beyond(wide, shore, found->first) : std::nullopt;
-    if (!found || !beyond) return std::nullopt;
-    const std::vector<Spot>& cells = found->first.cells();
-    kind.is_large = kind.is_large && std::ssize(cells) >= length_ * length_;
-    const Window between =
-        (shore.bounds() | low_shore(*beyond).bounds()).grown(length_) & map_.grid();
-    return Dam{kind, *beyond, wide.is_whole() ? wide.bounds() : between, found->second, cells};
-  }
-
- private:
-  bool is_low(const Spot& at) { return map_[at] < floor_ + kLeastRise; }
-
-  // The shallowest that is long enough, and its depth. None if the water runs away first.
-  std::optional<std::pair<Patch, double>> pond(const std::vector<Spot>& ways, Index radius) {
-    for (int doublings = 0; doublings <= kMostDoublings; ++doublings) {
-      const double rise = std::ldexp(kLeastRise, doublings);
-      const auto is_under = [&](const Spot& at) { return map_[at] < floor_ + rise; };
-      std::size_t reached = 0;
-      const auto runs_away = [&](const Spot& at) {
-        return map_[at] < floor_ - kDeepestPool ||
-               (std::ranges::count(ways, at) > 0 && ++reached == ways.size());
-      };
-      Patch water(foot_, radius, kSides, is_under, runs_away);
-      if (water.has_ended_early()) break;
-      if (std::max(water.bounds().rows(), water.bounds().columns()) >= length_)
-        return std::pair(std::move(water), rise);
+    const Window around = wide.bounds().grown(1);
+    const bool is_enclosed = wide.is_whole() && (around & map_.grid()) == around;
+    for (const Spot& far : far_shores(wide, shore)) {
+      if (!is_enclosed && !leads_away(far)) continue;
+      const double sill = sill_towards(far);
+      if (!pond_at(basin, level_that_counts(basin, sill), far)) continue;
+      const double there = level_that_takes_water(far);
+      const auto pond = pond_at(basin, level_that_counts(basin, std::max(sill, there)), far);
+      if (!pond || is_courtyard(far)) continue;
+      // Every outline of a survey cuts off some valley, and rain falls in all of them.
+      const bool is_outline = !is_enclosed && (there >= map_[far] + kLeastRise || !is_cut_off(far));
+      if (!water.fills(map_, *pond, is_outline ? Sources::kSeaAndRivers : Sources::kAll)) continue;
+      const Window between = (shore.bounds() | low_shore(far).bounds()).grown(kLeastValley);
+      const Spot way =
+          *std::ranges::find_if(kWays, [&](const Spot& one) { return map_.is_gap(foot_ + one); });
+      return Dam{foot_ + way, far, wide.is_whole() ? wide.bounds() : between & map_.grid(),
+                 least_ * area_, kLeastRise};
     }
     return std::nullopt;
   }
 
-  HoleKind kind_of(const Patch& hole, Index radius) {
-    Index own = 0;
-    Window bounds;
-    for (const Spot& at : hole.cells()) {
-      if (!map_.is_gap(at)) continue;
-      ++own;
-      bounds = bounds | at.cell();
-    }
-    Index others = 0;
-    for (const Window& band : tiles_of(foot_.cell().grown(radius) & map_.grid(),
-                                       HeightMap::kTileRows, HeightMap::kTileColumns)) {
-      if (8 * others >= own) break;
-      for_each_cell(band, [&](Index row, Index column) {
-        others += map_.is_gap({row, column}) && !hole.has({row, column}) ? 1 : 0;
-      });
-    }
-    return {.is_alone = 8 * others < own,
-            .is_enclosed = hole.is_whole() && (bounds.grown(1) & map_.grid()) == bounds.grown(1),
-            .is_large = own >= length_ * length_};
+ private:
+  std::pair<double, Spot> rank(const Spot& at) { return {map_[at], at}; }
+
+  bool is_beside_gap(const Spot& at) {
+    return std::ranges::any_of(kWays, [&](const Spot& way) { return map_.is_gap(at + way); });
+  }
+
+  // Whether a cell is under the least pond that could stand between the foot and `far`.
+  auto is_low_for(const Spot& far) {
+    return [this, level = std::max(floor_, map_[far]) + kLeastRise](const Spot& at) {
+      return map_[at] < level;
+    };
   }
 
   Patch low_shore(const Spot& from, const auto& is_enough) {
-    const auto admits = [&](const Spot& at) { return is_low(at) && is_beside_gap(map_, at); };
+    const auto is_low = is_low_for(from);
+    const auto admits = [&](const Spot& at) { return is_low(at) && is_beside_gap(at); };
     return {from, kSight, kSides, admits, is_enough};
   }
 
@@ -170,66 +105,130 @@ class DamSearch {
     return {foot_, radius, kWays, [&](const Spot& at) { return map_.is_gap(at) || shore.has(at); }};
   }
 
+  // The low points of the hole's other shores, the lowest first.
+  std::vector<Spot> far_shores(const Patch& hole, const Patch& shore) {
+    std::vector<std::pair<double, Spot>> cells;
+    const auto add = [&](const Spot& at) {
+      if (map_.is_ground(at) && !shore.has(at)) cells.push_back(rank(at));
+    };
+    for (const Spot& gap : hole.cells()) {
+      for (const Spot& way : map_.is_gap(gap) ? std::span<const Spot>(kWays) : kSides.first(0))
+        add(gap + way);
+    }
+    // On a plain, a way round a wider hole would be out of sight.
+    for (const Spot& way : shore.is_whole() && !hole.is_whole() ? kSides : kSides.first(0)) {
+      Index steps = 1;
+      while (steps < kLongestRay && map_.is_gap(foot_ + way * steps)) ++steps;
+      if (steps > kWidestHole) add(foot_ + way * steps);
+    }
+    std::ranges::sort(cells);
+    std::set<Spot> lower;
+    std::vector<Spot> lows;
+    for (const auto& [height, at] : cells) {
+      const auto falls = [&](const Spot& way) { return lower.contains(at + way); };
+      if (lower.insert(at).second && std::ranges::none_of(kSides, falls)) lows.push_back(at);
+    }
+    return lows;
+  }
+
+  bool has_short_way_round(const Spot& far) {
+    const auto is_foot = [&](const Spot& at) { return at == foot_; };
+    return Patch(far, kShortLook, kSides, is_low_for(far), is_foot).has_ended_early();
+  }
+
+  // A little ground that walls shut in, where the scenario lets no water in or out.
+  bool is_courtyard(const Spot& from) {
+    const Index width =
+        std::min<Index>(std::llround(kWidestCourtyard / problem_.cell_size), kSight);
+    const Patch yard(from, width, kSides, [&](const Spot& at) { return map_.is_ground(at); });
+    const auto is_near = [&](const Window& cells) { return !(cells & yard.bounds()).empty(); };
+    const auto enters = [&](const Inflow& one) { return std::ranges::any_of(one.cells, is_near); };
+    return yard.is_whole() && std::ranges::none_of(problem_.inflows, enters) &&
+           !lowest_way_out(problem_, yard.bounds()).exists();
+  }
+
   // The far shore of a bay leads along the NODATA, and not away from it.
-  bool leads_on(const Spot& from) {
-    const Spot ahead = from - foot_;
+  bool leads_away(const Spot& far) {
+    const Spot ahead = far - foot_;
     const auto is_far_ahead = [&](const Spot& at) {
-      const Spot way = at - from;
+      const Spot way = at - far;
       const auto is_outside = [&](const Spot& side) { return std::isinf(map_[at + side]); };
       return way.dot(ahead) > 0 &&
              4 * way.dot(ahead) * way.dot(ahead) >= way.dot(way) * ahead.dot(ahead) &&
-             (way.dot(way) >= length_ * length_ || std::ranges::any_of(kSides, is_outside));
+             (way.dot(way) >= kLeastValley * kLeastValley ||
+              std::ranges::any_of(kSides, is_outside));
     };
-    const auto admits = [&](const Spot& at) { return is_low(at); };
-    return Patch(from, length_, kSides, admits, is_far_ahead).has_ended_early();
+    return Patch(far, kLeastValley, kSides, is_low_for(far), is_far_ahead).has_ended_early();
   }
 
-  // Where valleys go on from those gaps, apart from `known`. The nearest comes first.
-  std::vector<Spot> ways_on(std::span<const Spot> gaps, const Patch& known,
-                            std::size_t most = SIZE_MAX) {
-    std::vector<std::pair<Index, Spot>> lows;
-    for (const Spot& gap : gaps) {
-      for (const Spot& way : kSides) {
-        if (const Spot at = gap + way; is_low(at) && !known.has(at) && map_.is_gap(gap))
-          lows.emplace_back((at - foot_).dot(at - foot_), at);
-      }
-    }
-    std::vector<Spot> found;
-    std::ranges::sort(lows);
-    std::set<Spot> tried;
-    for (const auto& [distance, low] : lows) {
-      if (tried.contains(low)) continue;
-      if (leads_on(low)) found.push_back(low);
-      if (found.size() == most) break;
-      const Patch shore = low_shore(low);
-      tried.insert(shore.cells().begin(), shore.cells().end());
-    }
-    return found;
+  bool is_cut_off(const Spot& far) {
+    if (!land_)
+      land_.emplace(foot_, kSight, kSides, [&](const Spot& at) { return map_.is_ground(at); });
+    return !land_->has(far);
   }
 
-  std::optional<Spot> way_beyond(const Patch& wide, const Patch& shore, const Patch& pond) {
-    std::vector<Spot> gaps = wide.cells();
-    // On a plain, a way round a wider hole would be out of sight.
-    for (const Spot& way : shore.is_whole() ? kSides : kSides.first(0)) {
-      Index steps = 0;
-      while (steps < kLongestRay && map_.is_gap(foot_ + way * (steps + 1))) ++steps;
-      if (steps > kWidestHole) gaps.push_back(foot_ + way * steps);
-    }
-    const std::vector<Spot> beyond = ways_on(gaps, pond, 1);
-    return beyond.empty() ? std::nullopt : std::optional(beyond[0]);
+  // The highest ground on the straight way there, which a filled gap would open.
+  double sill_towards(const Spot& far) {
+    const Spot way = far - foot_;
+    const Index steps = std::max(std::abs(way.row), std::abs(way.column));
+    double sill = floor_;
+    for (Index step = 1; step <= steps; ++step)
+      sill = std::fmax(sill, map_[foot_ + Spot{way.row * step / steps, way.column * step / steps}]);
+    return sill;
   }
 
+  // The lowest at which a basin holds the least volume that counts. Only water counts that would
+  // drain to its first cell if that were open at `free`, and only where it is deep enough.
+  double level_that_counts(Basin& basin, double free) const {
+    double level = HUGE_VAL;
+    double drained = 0;
+    for (std::size_t count = 1;; ++count) {
+      const double left = std::max(free, basin[count - 1].level);
+      if (left + kLeastRise >= level) return level;
+      drained += left;
+      level = std::max(left + kLeastRise, (least_ + drained) / static_cast<double>(count));
+    }
+  }
+
+  // From which the ground beyond the gap has room for that volume, or lets it out.
+  double level_that_takes_water(const Spot& far) {
+    Basin basin(map_, far, kSight);
+    const double level = level_that_counts(basin, map_[far]) - kLeastRise;
+    std::size_t count = 0;
+    Window bounds;
+    while (basin[count].level + kTolerance < level) bounds = bounds | basin[count++].at.cell();
+    const Finding out = count > 0 ? lowest_way_out(problem_, bounds) : Finding{};
+    for (std::size_t at = 0; out.exists() && at < count; ++at) {
+      if (basin[at].at == Spot{out.row, out.column}) return basin[at].level;
+    }
+    return level;
+  }
+
+  // There is none if the water runs away first, or gets round to `far`.
+  std::optional<GapPond> pond_at(Basin& basin, double level, const std::optional<Spot>& far) const {
+    GapPond pond{.floor = floor_, .level = level};
+    for (Basin::Cell cell = basin[0]; cell.level < level; cell = basin[pond.cells.size()]) {
+      if (cell.bed < floor_ - kDeepestPool || cell.at == far) return std::nullopt;
+      pond.cells.push_back(cell.at);
+      pond.volume += (level - cell.bed) * area_;
+    }
+    return pond;
+  }
+
+  const Problem& problem_;
   HeightMap& map_;
   Spot foot_;
   double floor_;
-  Index length_;
+  double area_;                // of a cell
+  double least_;               // volume, in metres on one cell
+  std::optional<Patch> land_;  // all that is joined to the foot
 };
 
 }  // namespace
 
-std::optional<Dam> dam_at(HeightMap& map, const Spot& foot, double cell_metres,
-                          const std::function<bool(const HoleKind&)>& matters) {
-  return DamSearch(map, foot, cell_metres).find(matters);
+std::optional<Dam> dam_at(const Problem& problem, HeightMap& map, const GapWater& water,
+                          const Spot& foot) {
+  return DamSearch(problem, map, foot).find(water);
 }
 
 }  // namespace flood

@@ -120,13 +120,13 @@ def test_so_is_a_row_that_was_added_by_a_seek(folder):  # noqa: F811
     body = """
     for step in job.supersteps(6):
         if job.rank == step.number % 2 * 3:
-            seek(str(step.number), lambda: step.number == 3 and gate("close"))
+            seek(f"{step.number}\\n", lambda: step.number == 3 and gate("close"))
     """
     folder.start(WAYS + body, save_every=2)
     folder.await_gate("close", ranks=1)
     folder.crash(rank=3, awaits_rollback=False)
     folder.open("close")
-    assert folder.finish()["log"] == "012345"
+    assert folder.finish()["log"].split() == [*"012345"]
 
 
 @pytest.mark.parametrize("way", ["descriptor", "stream"])

@@ -64,6 +64,30 @@ TEST(Release04, KeepsItsLegsAndJumps) {
   EXPECT_EQ(digest_of(bytes_in(text))[0], 5841040937672604683U);
 }
 
+TEST(Release04, KeepsItsSuperstepsAndRounds) {
+  std::string text;
+  for (const Grid& grid : kGrids) {
+    for (const Teams& teams : fleets()) {
+      for (const StencilOptions& options : {StencilOptions{},
+                                            {.cell_time = std::chrono::nanoseconds(4)},
+                                            {.exchange_every = 500}}) {
+        const Schedule schedule = plan_schedule(grid, teams, options);
+        text += fmt::format("{}\n", schedule.stride);
+        for (const char* site :
+             {"course 0.9.0 of advance(300)", "course 1.2.0 of advance(9001)",
+              "course 2.2.0 of advance(9001)", "course 2.2.700 of advance(2000)"}) {
+          const Course course = schedule.course(call_in(site).value());
+          for (Index superstep = 0; superstep < course.supersteps; ++superstep) {
+            for (const Leg& leg : course.legs_of(superstep)) text += fmt::format("{} ", leg.steps);
+            text += course.is_review(superstep) ? "review\n" : "\n";
+          }
+        }
+      }
+    }
+  }
+  EXPECT_EQ(digest_of(bytes_in(text))[0], 4865408473234332895U);
+}
+
 TEST(Release04, KeepsItsPlannersAndTheirSavedForm) {
   std::string text;
   for (const Grid& grid : {kGrids[2], kGrids[4]}) {

@@ -32,7 +32,9 @@ JobLeader::JobLeader(Context& context, const PodSummaries& pod_summaries)
       pod_summaries_(pod_summaries),
       decisions_(context.decisions),
       // A position waits for a heartbeat at each level of the leaders' tree.
-      save_point_picker_((3 + tree_height(context.settings.shape)) * kHeartbeat),
+      save_point_picker_((3 + tree_height(context.settings.shape) *
+                                  beats_between_bulletins(context.roster->view(Pod{0}), false)) *
+                         kHeartbeat),
       named_(context.now),
       stored_(context.now),
       storing_since_(context.now) {

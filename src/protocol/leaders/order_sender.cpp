@@ -19,6 +19,16 @@ Orders::Standing without_holders(Orders::Standing standing) {
 
 }  // namespace
 
+OrderSender::OrderSender(Context& context, PodSummaries& pod_summaries, Pod pod,
+                         const PodView& view)
+    : context_(context), pod_summaries_(pod_summaries), pod_(pod), view_(view) {
+  for (const Seat seat : context.seating.seats(pod)) {
+    for (const Member& holder : context.roster->holders(seat)) {
+      if (ring_.includes(holder.id)) served_[holder.id].duties.insert(seat);
+    }
+  }
+}
+
 // Compares with the last call.
 bool OrderSender::is_news(const Orders::Standing& standing,
                           const std::vector<Orders::Limits>& limits) {
@@ -71,9 +81,13 @@ void OrderSender::serve_ring(const Orders& orders, bool is_changed,
     if (served.beats == report->second.beats && !is_changed) continue;
     served.beats = report->second.beats;
     Orders own = orders;
+    for (Stock& stock : own.standing.stock) {
+      std::erase_if(stock.holders,
+                    [&](const auto& one) { return !served.duties.contains(one.first); });
+    }
     own.answers = report->second.sent_at;
     if (!is_changed && served.sharing_board.allows(context_.now, kGapBetweenBoards))
-      own.summaries = pod_summaries_.for_members();
+      own.summaries = pod_summaries_.for_the_ring();
     context_.post.send(machine, std::move(own));
   }
 }

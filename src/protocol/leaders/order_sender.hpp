@@ -9,8 +9,7 @@ namespace polder {
 
 class OrderSender {
  public:
-  OrderSender(Context& context, PodSummaries& pod_summaries, Pod pod, const PodView& view)
-      : context_(context), pod_summaries_(pod_summaries), pod_(pod), view_(view) {}
+  OrderSender(Context& context, PodSummaries& pod_summaries, Pod pod, const PodView& view);
 
   // A member without a report is also told of the view.
   void send(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
@@ -20,6 +19,7 @@ class OrderSender {
  private:
   // What a machine of the ring has been sent.
   struct Served {
+    std::set<Seat> duties;    // whose copies it holds. It is told of no other seat's holders
     std::uint64_t beats = 0;  // of the last report that was answered
     Throttle calling;         // before its first report
     Throttle sharing_board;

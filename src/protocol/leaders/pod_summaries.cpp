@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "protocol/leaders/pod_tree.hpp"
+#include "protocol/membership/ring.hpp"
 
 namespace polder {
 namespace {
@@ -26,6 +27,12 @@ constexpr Duration kFirstGuessAtSaveCost = 10ms;
 constexpr Duration kShortReplay = 7s;
 
 }  // namespace
+
+// The leader of a ring has enough to do. Positions travel up, and the root names lines by them.
+std::size_t beats_between_bulletins(const PodView& sender, bool is_down) {
+  if (!has_ring(sender)) return 1;
+  return is_down ? 5 : 2;
+}
 
 PodSummaries::PodSummaries(Context& context, Pod pod)
     : context_(context),
@@ -85,11 +92,19 @@ std::span<const Summary> PodSummaries::group(Level level) const {
   return {find(pods.first), pods.count};
 }
 
-std::vector<Summary> PodSummaries::for_members() const {
+std::vector<Summary> PodSummaries::with_watched_summaries(std::set<Pod> pods) const {
   std::vector<Summary> shared;
-  for (const Pod pod : with_watched(surroundings(pod_, context_.settings.shape)))
-    shared.push_back(*find(pod));
+  for (const Pod pod : with_watched(std::move(pods))) shared.push_back(*find(pod));
   return shared;
+}
+
+std::vector<Summary> PodSummaries::for_members() const {
+  return with_watched_summaries(surroundings(pod_, context_.settings.shape));
+}
+
+std::vector<Summary> PodSummaries::for_the_ring() const {
+  return with_watched_summaries(
+      {context_.roster->previous(pod_), pod_, context_.roster->next(pod_)});
 }
 
 void PodSummaries::learn(Bulletin bulletin) {
@@ -166,7 +181,8 @@ Outlook PodSummaries::outlook() const {
 
 // A pod that is silent as a whole has nobody left to report it, so its neighbours in the tree ask.
 void PodSummaries::check_neighbour(Pod pod) {
-  const bool heard = context_.post.heard_within(context_.roster->leader(pod).id, 2 * kHeartbeat);
+  const Duration gap = kHeartbeat * beats_between_bulletins(context_.roster->view(pod), pod < pod_);
+  const bool heard = context_.post.heard_within(context_.roster->leader(pod).id, gap + kHeartbeat);
   if (silences_[pod].held(context_.now, !heard) < 3 * kHeartbeat) return;
   std::vector<Member> machines = machines_of(context_.roster->view(pod));
   std::erase_if(machines, [&](const Member& m) { return context_.post.is_gone(m.id); });
@@ -187,9 +203,13 @@ void PodSummaries::circulate() {
   const bool redirected = decisions != circulated_;
   const bool beat = heartbeat_.allows(context_.now, kHeartbeat);
   if (!beat && !((news_ || redirected) && hurrying_.allows(context_.now, kBurst))) return;
+  beats_ += beat ? 1 : 0;
   for (const Pod pod : neighbours_) {
     if (beat) check_neighbour(pod);
-    if (beat || redirected || pod > pod_ || news_from_below_) send(pod);
+    const bool is_down = pod > pod_;
+    const std::size_t beats = beats_between_bulletins(context_.roster->view(pod_), is_down);
+    const bool is_due = beat && (beats_ + index(pod)) % beats == 0;
+    if (is_due || redirected || (is_down ? news_ : news_from_below_)) send(pod);
   }
   circulated_ = context_.decisions;
   news_ = news_from_below_ = false;

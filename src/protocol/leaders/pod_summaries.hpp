@@ -12,6 +12,9 @@ namespace polder {
 // quarter for a shorter replay, which loses 4% more.
 Duration interval_between_saves(Duration cost, Duration crash_gap);
 
+// Between those that carry no news.
+std::size_t beats_between_bulletins(const PodView& sender, bool is_down);
+
 class PodSummaries {
  public:
   PodSummaries(Context& context, Pod pod);
@@ -33,6 +36,7 @@ class PodSummaries {
   void publish(Summary own);
   void circulate();
   std::vector<Summary> for_members() const;
+  std::vector<Summary> for_the_ring() const;  // without the neighbours in the tree
 
   // At the job level, only those that it has.
   std::span<const Summary> group(Level level) const;
@@ -58,6 +62,7 @@ class PodSummaries {
   void replace(Summary summary);
   bool sees_all(Level level = kJobLevel) const;
   Outlook outlook() const;
+  std::vector<Summary> with_watched_summaries(std::set<Pod> pods) const;
   void send(Pod to);
   void check_neighbour(Pod pod);
 
@@ -73,6 +78,7 @@ class PodSummaries {
   JobDecisions circulated_;
   bool news_from_below_ = false;
   bool news_ = false;
+  std::size_t beats_ = 0;
   Throttle heartbeat_;
   Throttle hurrying_;
 };

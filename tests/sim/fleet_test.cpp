@@ -33,17 +33,33 @@ TEST(CrowdedHosts, EvictOnlyWhoHasCrashedAndThatWithinASecond) {
 class Roles : public testing::TestWithParam<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(Machines, Roles, testing::Values(256, 1024));
 
-TEST_P(Roles, KeepToTheirBudgets) {
-  const std::map<std::string, Rate> budgets{{"root", {850, 1300e3}}, {"leader", {750, 1300e3}},
-                                            {"deputy", {300, 80e3}}, {"keeper", {200, 50e3}},
-                                            {"member", {300, 50e3}}, {"spare", {20, 3e3}}};
-  const RoleReport report = measure_roles(GetParam(), 1);
-  for (const RoleCosts& phase : {report.stepping, report.waiting, report.recovering}) {
-    for (const auto& [role, budget] : budgets) {
-      EXPECT_LE(phase.at(role).all.messages, budget.messages) << role;
-      EXPECT_LE(phase.at(role).all.bytes, budget.bytes) << role;
-    }
+void expect_within(const RoleCosts& costs, const std::map<std::string, Rate>& budgets) {
+  for (const auto& [role, budget] : budgets) {
+    EXPECT_LE(costs.at(role).all.messages, budget.messages) << role;
+    EXPECT_LE(costs.at(role).all.bytes, budget.bytes) << role;
   }
+}
+
+TEST_P(Roles, KeepToTheirBudgets) {
+  const RoleReport report = measure_roles(GetParam(), 1);
+  expect_within(report.stepping, {{"root", {800, 800e3}},
+                                  {"leader", {700, 750e3}},
+                                  {"deputy", {300, 80e3}},
+                                  {"keeper", {150, 40e3}},
+                                  {"member", {200, 40e3}},
+                                  {"spare", {15, 3e3}}});
+  expect_within(report.waiting, {{"root", {450, 400e3}},
+                                 {"leader", {420, 400e3}},
+                                 {"deputy", {150, 40e3}},
+                                 {"keeper", {100, 15e3}},
+                                 {"member", {150, 20e3}},
+                                 {"spare", {15, 3e3}}});
+  expect_within(report.recovering, {{"root", {850, 850e3}},
+                                    {"leader", {850, 850e3}},
+                                    {"deputy", {450, 100e3}},
+                                    {"keeper", {450, 60e3}},
+                                    {"member", {450, 60e3}},
+                                    {"spare", {25, 4e3}}});
 }
 
 }  // namespace

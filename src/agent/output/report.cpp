@@ -9,6 +9,7 @@
 #include "model/codec.hpp"
 #include "os/descriptor.hpp"
 #include "os/files/files.hpp"
+#include "protocol/membership/roster.hpp"
 
 namespace polder {
 
@@ -40,8 +41,8 @@ std::optional<std::string_view> content_of(std::string_view file) {
 
 bool AgentReport::leads_a_pod() const {
   if (!status.pod || index(*status.pod) >= status.pods.size()) return false;
-  const std::vector<Member>& members = status.pods[index(*status.pod)].view.seats;
-  return !members.empty() && members.front().id == member.id;
+  const PodView& view = status.pods[index(*status.pod)].view;
+  return !view.seats.empty() && leader_of(view).id == member.id;
 }
 
 std::string format_report(const AgentReport& report) {

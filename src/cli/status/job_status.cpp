@@ -8,6 +8,7 @@
 
 #include "cli/status/remains.hpp"
 #include "os/net/address.hpp"
+#include "protocol/membership/roster.hpp"
 
 namespace polder {
 namespace {
@@ -29,7 +30,7 @@ bool holds(const PodView& view, MachineId machine) {
 PodStatus merge_pod(const std::vector<MachineStatus>& machines, Pod pod) {
   const auto authority = [pod](const AgentReport& report) {
     const PodView& view = report.status.pods[index(pod)].view;
-    const bool leads = !view.seats.empty() && view.seats.front().id == report.member.id;
+    const bool leads = !view.seats.empty() && leader_of(view).id == report.member.id;
     return std::tuple(!view.seats.empty(), view.number, leads, report.written);
   };
   const AgentReport* best = nullptr;

@@ -24,7 +24,11 @@ bool includes(const std::vector<Member>& members, MachineId id) {
   return std::ranges::find(members, id, &Member::id) != members.end();
 }
 
-const Member& leader_of(const PodView& view) { return view.seats.front(); }
+const Member& leader_of(const PodView& view) {
+  if (view.officers.empty()) return view.seats.front();
+  const auto named = std::ranges::find(view.seats, view.officers.front(), &Member::id);
+  return named == view.seats.end() ? view.seats.front() : *named;
+}
 
 std::vector<Member> machines_of(const PodView& view) {
   std::vector<Member> machines;
@@ -37,7 +41,11 @@ std::vector<Member> machines_of(const PodView& view) {
 std::vector<Member> machines_by_office(const PodView& view) {
   std::vector<Member> first;
   std::vector<Member> rest;
-  for (Member& machine : machines_of(view)) {
+  std::vector<Member> machines = machines_of(view);
+  std::ranges::stable_sort(machines, {}, [&](const Member& machine) {
+    return std::ranges::find(view.officers, machine.id);
+  });
+  for (Member& machine : machines) {
     const bool is_first = first.size() < kDomains && !shares_domain(first, machine);
     (is_first ? first : rest).push_back(std::move(machine));
   }

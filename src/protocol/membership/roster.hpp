@@ -8,6 +8,7 @@
 
 namespace polder {
 
+// The leader of pod 0 is the root, and always fills the first seat, where the job's lines arrive.
 const Member& leader_of(const PodView& view);
 // Each machine of the view once, in seat order, without the one that is leaving.
 std::vector<Member> machines_of(const PodView& view);

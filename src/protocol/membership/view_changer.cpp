@@ -7,6 +7,7 @@
 #include "model/codec.hpp"
 #include "protocol/membership/casualties.hpp"
 #include "protocol/membership/stragglers.hpp"
+#include "protocol/membership/succession.hpp"
 #include "protocol/messages/keys.hpp"
 
 namespace polder {
@@ -211,6 +212,7 @@ PodView ViewChanger::draft(const Change& change) const {
   const Roster& roster = *context_.roster;
   const PodView& view = roster.view(pod_);
   PodView next = next_view(view, change, spares_for(change), roster.is_another_stranded(pod_));
+  pass_on_offices(view, context_.self.id, pod_, next);
   // A machine exits as soon as no view names it, and a drained one would take its vote along.
   const auto is_kept = [&](const Member& former) {
     return !has_released_ || context_.votes(former.id);

@@ -195,7 +195,7 @@ struct Swap {
 // Who sits where in one pod. Each new view restarts the pod's workers from a save.
 struct PodView {
   ViewNumber number{};
-  std::vector<Member> seats;      // a machine may fill several; the first one leads the pod
+  std::vector<Member> seats;      // a machine may fill several
   std::optional<Member> leaving;  // gave up its seats, but still hands out its copies
   std::uint32_t rollbacks = 0;    // views so far that a fault caused
   // At places that the pod may have to pass again.
@@ -206,7 +206,9 @@ struct PodView {
   // Since the pod last needed no former member. They may only have stalled, or have left before
   // `leaving`, and then hand out their copies too.
   std::vector<Member> evicted;
-  POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualties, fault, base, swap)
+  // The leader, and then its deputies. Offices that are not named go by the order of seats.
+  std::vector<MachineId> officers;
+  POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualties, fault, base, swap, officers)
 };
 
 // The cause log that a resume replays.

@@ -42,5 +42,5 @@ Such a tool waits for the agent at each call that names a file outside the syste
 
 | case | what happens |
 |---|---|
-| the tool is itself set-user-ID, the agent may not read its memory, or a container forbids the filter | A hint says so, and any replay takes all pods back. That keeps the order, but repeats a count or an append. |
-| a 32-bit tool, `io_uring`, a script whose interpreter is static, or an `LD_PRELOAD` that was overwritten | It is not heard. |
+| the tool is set-user-ID or has 32 bits, the agent may not read its memory, or a container forbids the filter | It leaves a note, and a restart that would run it again fails by name. At first all pods went back, which repeated a count in silence. The note is not seen from a host that does not share the working directory. |
+| `io_uring`, a 32-bit program that a trapped tool starts, or an `LD_PRELOAD` that is set to nothing | It is not heard. Tests use the last to stand for somebody else. |

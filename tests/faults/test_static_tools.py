@@ -1,6 +1,7 @@
 """A tool without the preloaded library changes files by name, and a replay runs it again."""
 
 import random
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -13,6 +14,8 @@ STARTS = {
     "vfork": "subprocess.run([TOOL, *words], check=True)",
     "spawn": "assert os.waitpid(os.posix_spawn(TOOL, [TOOL, *words], os.environ), 0)[1] == 0",
     "shell": "assert os.system(' '.join([TOOL, *words])) == 0",
+    "other preload": "subprocess.run(['env', 'LD_PRELOAD=libm.so.6', 'sh', '-c', "
+    "' '.join([TOOL, *words]) if words[0] != 'a' else f'printf {words[2]} >>log'], check=True)",
     "env": "subprocess.run(['env', '-i', 'sh', '-c', ' '.join([TOOL, *words])], check=True)",
 }
 
@@ -99,6 +102,42 @@ def test_a_replay_undoes_no_later_edit(folder, tool, first, later):  # noqa: F81
     """
     folder.start(with_tool(tool, body))
     assert crash_at_the_gate(folder) == {"table": "1"}
+
+
+def test_a_script_with_a_static_interpreter_is_heard(folder, tool):  # noqa: F811
+    script = folder.path / "out/script"
+    script.write_text(f"#!{tool} a\n")  # so it appends its argument to itself
+    script.chmod(0o755)
+    body = """
+        for step in job.supersteps(3):
+            if (step.number, job.rank) == (1, 3):
+                subprocess.run(["./script", "once"], check=True)
+            if step.number == 2:
+                gate("go")
+    """
+    folder.start(body)
+    assert crash_at_the_gate(folder)["script"].count("once") == 1
+
+
+def test_a_tool_that_cannot_be_trapped_does_not_run_twice(folder, tool, tmp_path):  # noqa: F811
+    privileged = Path(shutil.copy(tool, tmp_path / "privileged"))
+    privileged.chmod(0o4700)
+    body = """
+        for step in job.supersteps(3):
+            if (step.number, job.rank) == (1, 3):
+                tool("a", "log", "x")
+            if step.number == 2:
+                gate("go")
+    """
+    job = folder.start(with_tool(privileged, body))
+    folder.await_gate("go")
+    folder.crash(rank=3, awaits_rollback=False)
+    assert job.finish().status == 1 and "--unprotected 'privileged'" in job.stderr
+    assert (folder.path / "out/log").read_text() == "x"
+    (folder.path / "out/log").unlink()
+    folder.open("go")
+    folder.start(with_tool(privileged, body), more="--unprotected privileged")
+    assert folder.finish() == {"log": "x"}
 
 
 def test_a_tool_finds_what_its_own_replay_has_written(folder, tool):  # noqa: F811

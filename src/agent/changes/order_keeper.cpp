@@ -122,6 +122,11 @@ std::string OrderKeeper::answer(const input_socket::Question& question) {
   return path;
 }
 
+void OrderKeeper::note_unheard_tool(const input_socket::Request& request) {
+  if (const auto worker = workers_.find(request.worker); worker != workers_.end())
+    worker->second.note_unheard_tool(request.path.data());
+}
+
 std::optional<input::FileChanged> OrderKeeper::take_change() {
   if (!has_change_ || !has_change_.exchange(false)) return std::nullopt;
   return input::FileChanged{has_change_after_a_loop_.exchange(false), lacks_notes_};
@@ -161,13 +166,10 @@ Notebook& OrderKeeper::notebook_for(const std::string& name) {
 void OrderKeeper::try_writing(const std::function<void()>& notes) try {
   notes();
 } catch (const std::system_error& error) {
-  go_without_notes(error.what());
-}
-
-void OrderKeeper::go_without_notes(const std::string& why) {
   if (lacks_notes_.exchange(true)) return;
   has_change_ = true;
-  handlers_.hint(fmt::format("{}. So a crash will take all pods back to the job save", why));
+  handlers_.hint(
+      fmt::format("{}. So a crash will take all pods back to the job save", error.what()));
 }
 
 // The folder of `--local` holds one job, so other notebooks there are of jobs that it has replaced.

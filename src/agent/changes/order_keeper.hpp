@@ -40,8 +40,8 @@ class OrderKeeper {
   void admit(const Admission& admission);
   std::string answer(const input_socket::Question& question);  // as for the Listener
 
-  void go_without_notes(const std::string& why);  // on some change
-  void remove_notes();                            // once the job has finished
+  void note_unheard_tool(const input_socket::Request& request);  // its kIsTrapped
+  void remove_notes();                                           // once the job has finished
 
   std::optional<input::FileChanged> take_change();  // since the last call. From any thread
   Duration disk_standstill(Time now) { return watch_.standstill(now); }

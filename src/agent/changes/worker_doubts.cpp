@@ -4,6 +4,8 @@
 
 #include "agent/changes/must_go_back.hpp"
 #include "agent/changes/worker_changes.hpp"
+#include "model/errors.hpp"
+#include "model/unprotected.hpp"
 
 namespace polder::changes {
 
@@ -14,6 +16,32 @@ void WorkerChanges::note_unheard_edits(const std::string& name) {
   if (own != notes.end() && !own->second.has_unheard_edits)
     add_to_note(name, {.has_unheard_edits = true});
   if (repeated_edits_.contains(name)) require_order_of(name);
+}
+
+// Going back would run it again too.
+void WorkerChanges::note_unheard_tool(const std::string& tool) {
+  if (is_unprotected(tool, context_.run.unprotected)) return;
+  read_page();
+  std::error_code removed;
+  const std::string name = std::filesystem::current_path(removed) / ".polder-unheard-tools";
+  Notebook& notebook = context_.notebook_for(name);
+  if (has_started_again() && !notebook.is_read_since(started_)) notebook.refresh();
+  const Moment& now = execution_.now;
+  bool runs_again = execution_.is_on_way_back;
+  for (const auto& [other, note] : notebook.notes_on(name)) {
+    runs_again |= other.rank == execution_.rank && note.last.stretch >= now.stretch &&
+                  (other.run != context_.run.id || note.noted_in < execution_.view);
+  }
+  if (runs_again) {
+    throw UsageError(fmt::format(
+        "a restart would run '{0}' again, and could repeat or undo its changes to files. They "
+        "cannot be heard, as it is set-user-ID or has 32 bits, or this host forbids seccomp. If it "
+        "only reads files or writes them anew, resume with --unprotected '{0}'. If not, put back "
+        "what it has changed since the save first",
+        tool.substr(1)));
+  }
+  notebook.add(name, author(), {.first = now, .last = now, .noted_in = execution_.view});
+  context_.flush(notebook);
 }
 
 // An opening of the file itself, which an earlier execution has had too.

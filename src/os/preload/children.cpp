@@ -41,29 +41,55 @@ bool has_variable(char* const* environment, std::string_view start) {
   return false;
 }
 
-bool is_static(const char* program) {
+enum class Linking : std::uint8_t { kDynamic, kStatic, kOtherWordSize };
+
+// A script's is that of its interpreter.
+Linking linking_of(const char* program, bool may_be_script = true) {
   const long file = ::syscall(SYS_openat, AT_FDCWD, program, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (file < 0) return false;
+  if (file < 0) return Linking::kDynamic;
   const auto read = [&](auto& part, std::uint64_t offset) {
     return ::syscall(SYS_pread64, file, &part, sizeof part, offset) == sizeof part;
   };
   Elf64_Ehdr head{};
-  bool has_no_loader = read(head, 0) && std::memcmp(head.e_ident, ELFMAG, SELFMAG) == 0;
+  const bool is_elf = read(head, 0) && std::memcmp(head.e_ident, ELFMAG, SELFMAG) == 0;
+  bool has_no_loader = is_elf;
   for (std::uint64_t at = 0; has_no_loader && at < head.e_phnum; ++at) {
     Elf64_Phdr segment{};
     has_no_loader =
         !read(segment, head.e_phoff + at * sizeof segment) || segment.p_type != PT_INTERP;
   }
+  std::array<char, 257> line{};
+  if (!is_elf) ::syscall(SYS_pread64, file, line.data(), line.size() - 1, 0);
   ::syscall(SYS_close, file);
-  return has_no_loader;
+  if (may_be_script && line[0] == '#' && line[1] == '!') {
+    char* const interpreter = &line[2] + std::strspn(&line[2], " \t");
+    interpreter[std::strcspn(interpreter, " \t\n")] = '\0';
+    return linking_of(interpreter, false);
+  }
+  if (is_elf && head.e_ident[EI_CLASS] != ELFCLASS64) return Linking::kOtherWordSize;
+  return has_no_loader ? Linking::kStatic : Linking::kDynamic;
+}
+
+// The agent gives its library as a path in /proc. Whoever empties the list asks not to be heard.
+bool has_replaced_library(char* const* environment) {
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    if (std::string_view(*environment).starts_with("LD_PRELOAD="))
+      return std::strchr(*environment, '=')[1] != '\0' && !std::strstr(*environment, "/proc/");
+  }
+  return false;
+}
+
+void trap_calls_of(const char* path) {
+  polder::preload::trap_calls(path, linking_of(path) != Linking::kOtherWordSize);
 }
 
 // Before a program is started, if this library will not be in it. Returns whether the agent wants
 // its calls trapped. Python runs `ldconfig`, which is static, merely to find a library.
-bool tell_of_program(const char* path, char* const* environment) {
+bool tell_of_program(const char* path, char* const* environment, bool is_tool = true) {
   using namespace polder::input_socket;
-  const bool is_heard = has_variable(environment, kSocketVariable) &&
-                        has_variable(environment, "LD_PRELOAD=") && !is_static(path);
+  const bool is_heard =
+      has_variable(environment, kSocketVariable) && has_variable(environment, "LD_PRELOAD=") &&
+      !(is_tool && has_replaced_library(environment)) && linking_of(path) == Linking::kDynamic;
   if (is_heard || std::string_view(path).ends_with("/ldconfig")) return false;
   Path answer;
   const bool wants_trap = ask(Act::kRunUnheard, AT_FDCWD, "/", answer) == answer.data();
@@ -87,7 +113,11 @@ const char* path_of(const char* name, polder::input_socket::Path& path) {
 
 void prepare_exec(const char* path, char* const* environment) {
   if (refuses_program()) ::_exit(0);
-  if (tell_of_program(path, environment)) polder::preload::trap_calls(path);
+  // A wrapper that becomes the worker starts no tool. The socket's name has the agent's number.
+  const char* const agent = std::getenv(polder::input_socket::kSocketVariable);
+  const char* const dash = agent != nullptr ? std::strchr(agent, '-') : nullptr;
+  const bool is_tool = dash == nullptr || std::strtol(dash + 1, nullptr, 16) != ::getppid();
+  if (tell_of_program(path, environment, is_tool) && is_tool) trap_calls_of(path);
 }
 
 // A trap cannot be undone, so a thread is spent on it.
@@ -95,7 +125,7 @@ int spawn_program(const char* path, char* const* environment, const auto& spawn)
   if (!tell_of_program(path, environment)) return spawn();
   int result = 0;
   auto work = [&] {
-    polder::preload::trap_calls(path);
+    trap_calls_of(path);
     result = spawn();
   };
   const auto run = [](void* given) -> void* {

@@ -9,6 +9,8 @@
 
 #include <cerrno>
 #include <cstddef>
+#include <cstdio>
+#include <cstring>
 
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/trapped_numbers.hpp"
@@ -66,11 +68,14 @@ bool gains_privileges(const char* program) {
 
 }  // namespace
 
-void trap_calls(const char* program) {
-  if (::prctl(PR_GET_SECCOMP) > 0 && is_trapped()) return;
-  const int line = gains_privileges(program) ? -1 : install_filter();
+void trap_calls(const char* program, bool is_native) {
+  if (is_native && ::prctl(PR_GET_SECCOMP) > 0 && is_trapped()) return;
+  const int line = !is_native || gains_privileges(program) ? -1 : install_filter();
   Path unused;
-  ask(Act::kIsTrapped, AT_FDCWD, "/", {.descriptor = line}, unused);
+  Path name;  // alone, as no question is asked about the system's folders
+  const char* const slash = std::strrchr(program, '/');
+  std::snprintf(name.data(), name.size(), "/%s", slash != nullptr ? slash + 1 : program);
+  ask(Act::kIsTrapped, AT_FDCWD, name.data(), {.descriptor = line}, unused);
   if (line >= 0) ::syscall(SYS_close, line);
 }
 

@@ -5,6 +5,6 @@
 namespace polder::preload {
 
 // Binds the calling thread and all that it starts, for good. Tells the agent if that fails.
-void trap_calls(const char* program);
+void trap_calls(const char* program, bool is_native);
 
 }  // namespace polder::preload

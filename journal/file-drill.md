@@ -49,6 +49,13 @@ A resume wrote a file's saved bytes again, and the agent was killed before it ha
 The stamp also made a touch of each file that had stayed open before all pods went back. The manifest now notes each touch with the view in which it was seen. After that, 28 of 28 runs passed.
 To ignore touches while no tool runs would have been shorter, but a tool in the background that repeats old bytes would then lose unseen.
 
+28 further seeds on unshared disks showed two more:
+
+| seeds | what happened | the mend |
+|---|---|---|
+| 29 and 71, nearly always | Ranks took turns at one name. A replay wrote an early version on a spare, while the last one's writer only repeated it in a shadow, unheard. The later view won, so the early bytes came with status 0 | the agent tells of each write that it diverts, as MPI's replays already did |
+| 53, once | A rank had left its host by the time that its open file's last bytes were seen. They got the host's new view, and raced with the rank's own. That is by reading the files' stamps, as it did not recur | a heard file keeps its view unless a tool may have changed it |
+
 One of the first eight seeds once had not ended after 70 s. Its cause is not known.
 
 ## Wrong guesses

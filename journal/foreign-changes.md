@@ -90,7 +90,10 @@ What is still in doubt in the last round is fetched beside the good copy, and fa
 A change needs no notice while the job has *custody*: a lease shows a writer, or an unheard tool was started and its worker has passed no boundary since. The library tells of that start, and the file's stamp must lie in between.
 The lease is asked at each seal too, or damage in the 2 s before the first update would pass. A file that is rewritten in each superstep is ahead of its notices at every look, and would never be sent. So every second such look sends it, and the doubt passes to the next update.
 
-What still passes: damage to a file in custody, or to one that the job then opens without emptying it; on NFS, where a lease tells nothing; to a file with a second hard link, whose writes are heard under the other name; in a run without `--collect`.
+A log that was emptied and then got its next row still passed. So an opening that only appends is told as such, and so is an `ftruncate` of it. While nothing else is heard, the file must begin with the entry's bytes, which costs a second reading of them at each update.
+That holds only for the same inode and view: a removal is told before it happens, so the update that hears it may still list the old file, and a restart may cut a log.
+
+What still passes: damage to a file that is open to be edited, or that the job then edits; a log that is replaced by another file, and then appended to; on NFS, where a lease tells nothing; to a file with a second hard link, whose writes are heard under the other name; in a run without `--collect`.
 So does damage between an update and its sending, if the host then dies before the next update. A shared disk hides all of these too.
 
 ## What remains

@@ -21,12 +21,14 @@ from scripted import PYTHON, PYTHON_ENV
 
 SCRIBES = ROOT / "tests/faults/scribes"
 HABITS_IN_A_RUN, FAULTS_IN_A_RUN = 8, 3
+SEEDS_THAT_FOUND_BUGS = [29]
 
 
 def pytest_generate_tests(metafunc):
     first, count = map(metafunc.config.getoption, ["--first-file-drill", "--file-drills"])
     kinds = [(language, disks) for disks in ("shared", "unshared") for language in WAYS]
-    cases = [(seed, *kinds[seed % len(kinds)]) for seed in range(first, first + count)]
+    seeds = sorted({*range(first, first + count), *(SEEDS_THAT_FOUND_BUGS if first == 0 else ())})
+    cases = [(seed, *kinds[seed % len(kinds)]) for seed in seeds]
     metafunc.parametrize("seed, language, disks", cases)
 
 

@@ -586,6 +586,29 @@ TEST_F(TwoHostsTest, ATouchIsTakenBackWithItsView) {
   EXPECT_EQ(read_file(here_ / "file"), "last");
 }
 
+// The host has got another rank by the time that an update sees the first one's last bytes.
+TEST_F(TwoHostsTest, TheLastBytesOfAnOpenFileAreOfTheViewThatOpenedIt) {
+  const auto write_in_view = [&](const fs::path& host, unsigned view) {
+    order_.collect = host;
+    take_baseline(site_of(order_));
+    write(host / "file", std::to_string(view));
+    results::Batch batch;
+    batch.add(fs::canonical(host / "file"), {{job_.run, {{Pod{}, ViewNumber{view}}}, {5}}});
+    seal(batch, site_of(order_));
+    post_batch(manifest().inbox(), batch);
+  };
+  write_in_view(other_, 1);
+  collect();
+  write_in_view(there_, 0);
+  std::ofstream(there_ / "file", std::ios::app) << " and more";
+  results::Batch batch;
+  batch.add(results::Stay{MachineId{1}, 1, "", job_.run, Pod{}, ViewNumber{1}});
+  post_batch(manifest().inbox(), batch);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(here_ / "file"), "1");
+}
+
 // All pods have gone back within one launch, and nothing has touched the file since.
 TEST_F(TwoHostsTest, AFileThatStayedOpenInAnEarlierRunIsNoRival) {
   write(there_ / "file", "opened");

@@ -62,7 +62,24 @@ def test_a_change_by_somebody_else_leaves_both_versions(lab, launch, first, dama
     assert versions(lab) == both
 
 
-def test_so_does_one_before_the_first_copy(lab, launch):
+APPEND = "os.system('printf {} >> results/table')"
+HOLD = "_log = open('results/table', 'a'); print(end='good', file=_log, flush=True)"
+
+
+@pytest.mark.parametrize(
+    "first, then",
+    [(APPEND.format("good"), APPEND.format("more")), (HOLD, "_log.write('more'); _log.close()")],
+    ids=["opened again", "held open"],
+)
+def test_an_append_does_not_hide_that_a_log_was_emptied(lab, launch, first, then):
+    job = launch(program(first, then))
+    wait_for_copy(lab)
+    (lab.disk("a") / "results/table").write_text("")
+    end_with_a_change(lab, job)
+    assert versions(lab) == {"table": "good", ".polder-changed-1-table": "more"}
+
+
+def test_a_change_before_the_first_copy_is_named(lab, launch):
     job = launch(program())
     wait_until((lab.shared / "waiting").exists, "the boundary")
     (lab.disk("a") / "results/table").write_text("evil")
@@ -76,10 +93,13 @@ def test_so_does_one_before_the_first_copy(lab, launch):
     [
         "write('last')",
         "write_unheard('last')",
+        "log = open('results/table', 'a'); log.truncate(0); log.write('last'); log.close()",
+        "os.remove('results/table'); " + APPEND.format("last"),
+        "write_unheard('la'); " + APPEND.format("st"),
         "os.system('env -i sh -c \"printf last > results/table\"')",
         "write('last', SHARED + '/told'); wait_for('done'); job.publish('results/table')",
     ],
-    ids=["a worker", "a tool", "env -i", "published"],
+    ids=["a worker", "a tool", "cut", "rotated", "a tool and an append", "env -i", "published"],
 )
 def test_the_job_may_change_its_own(lab, launch, then):
     job = launch(program(then=then))

@@ -9,6 +9,18 @@ void keep_later(Custody::Times& times, const Custody::Times& more) {
   for (const auto& [path, time] : more) times[path] = std::max(times[path], time);
 }
 
+// For the file, or for a folder or a link on its way.
+bool has_later(const Custody::Times& times, const ListedFile& file, FileTime than) {
+  const auto has_one = [&](std::string_view path) {
+    for (; path.starts_with('/'); path = path.substr(0, path.rfind('/'))) {
+      const auto found = times.find(std::string(path));
+      if (found != times.end() && found->second > than) return true;
+    }
+    return false;
+  };
+  return has_one(file.real) || std::ranges::any_of(file.links, has_one);
+}
+
 }  // namespace
 
 void ToolRuns::add(const ToolRuns& other) {
@@ -31,21 +43,16 @@ bool ToolRuns::may_have_made(const FileStamp& stamp, std::chrono::nanoseconds le
 
 void Custody::add(const Custody& other) {
   keep_later(opened, other.opened);
+  keep_later(edited, other.edited);
   keep_later(closed, other.closed);
   tools.add(other.tools);
 }
 
 bool Custody::was_closed_last(const ListedFile& file) const {
   const auto closing = closed.find(file.real);
-  const auto was_opened_since = [&](std::string_view path) {
-    for (; path.starts_with('/'); path = path.substr(0, path.rfind('/'))) {
-      const auto opening = opened.find(std::string(path));
-      if (opening != opened.end() && opening->second > closing->second) return true;
-    }
-    return false;
-  };
-  return closing != closed.end() && !was_opened_since(file.real) &&
-         std::ranges::none_of(file.links, was_opened_since);
+  return closing != closed.end() && !has_later(opened, file, closing->second);
 }
+
+bool Custody::was_edited(const ListedFile& file) const { return has_later(edited, file, {}); }
 
 }  // namespace polder::results

@@ -29,23 +29,27 @@ struct Custody {
   using Times = std::map<std::string, FileTime>;  // by real path
 
   Times opened;
+  Times edited;  // opened for more than appends
   Times closed;  // when a seal found that the file had no writer
   ToolRuns tools;
 
   void add(const Custody& other);
   bool was_closed_last(const ListedFile& file) const;
+  bool was_edited(const ListedFile& file) const;
 
-  POLDER_FIELDS(opened, closed, tools)
+  POLDER_FIELDS(opened, edited, closed, tools)
 };
 
 // What one update passes on to the next.
 struct Handover {
   std::set<std::string> open;     // for writing, so it has not arrived
+  std::set<std::string> logs;     // those of them whose writers only append
+  Custody::Times cut;             // when a log was first found to have lost bytes
   std::set<std::string> doubted;  // sent with a broken seal, which the next notice must explain
   ToolRuns tools;
 
   bool operator==(const Handover&) const = default;
-  POLDER_FIELDS(open, doubted, tools)
+  POLDER_FIELDS(open, logs, cut, doubted, tools)
 };
 
 }  // namespace polder::results

@@ -164,7 +164,7 @@ void ManifestUpdate::note_unreadable(const std::string& name, const std::string&
 // A place holds for what its writer left there. What has changed since, by a tool that is not heard
 // or through a file that stayed open, was written at some later place. False then.
 bool ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* old,
-                           const Notice* notice) const {
+                           const Notice* notice) {
   const bool is_as_entered =
       old && old->digest == entry.digest && file.stamp.may_have_same_bytes(old->stamp);
   // Batches may come late. After old disks were put back, the present run's id is not the highest.
@@ -191,7 +191,11 @@ bool ManifestUpdate::place(Entry& entry, const ListedFile& file, const Entry* ol
   entry.place.is_open_ended = true;
   const bool is_in_same_view =
       unheard_.views.empty() || std::ranges::includes(unheard_.views, entry.place.views);
-  if (entry.place.run == manifest_.run && !is_in_same_view) entry.place = unheard_;
+  // A later view's worker would be heard, so only a tool can have given it that view.
+  if (entry.place.run == manifest_.run && !is_in_same_view &&
+      (entry.place.steps.empty() || !is_out_of_custody(file))) {
+    entry.place = unheard_;
+  }
   return false;
 }
 
@@ -214,6 +218,35 @@ bool ManifestUpdate::has_changed_unheard(const ListedFile& file, const Entry& kn
       before_ && !before_->open.contains(file.name) && !file.stamp.is_untouched_since(known.stamp);
   return digest != known.digest && (was_closed || known.state == State::kChanged) &&
          is_out_of_custody(file);
+}
+
+bool ManifestUpdate::may_only_grow(const ListedFile& file) const {
+  return before_ && (!before_->open.contains(file.name) || before_->logs.contains(file.name)) &&
+         !heard_.custody.was_edited(file);
+}
+
+// None unless the job has only appended since that entry. A rotation is heard too early to rely on,
+// and a restart may cut a log.
+std::optional<bool> ManifestUpdate::has_kept_its_start(const ListedFile& file, const Entry* old,
+                                                       const Notice* notice) {
+  if (!old || old->place.steps.empty() || old->digest == kUnknownBytes || !may_only_grow(file) ||
+      !(notice || before_->logs.contains(file.name) || before_->cut.contains(file.name))) {
+    return std::nullopt;
+  }
+  const auto cut = before_->cut.find(file.name);
+  const bool was_cut = cut != before_->cut.end();
+  const FileTime found = was_cut ? cut->second : FileTime::clock::now();
+  const Place& now = notice ? notice->place : unheard_;
+  const bool is_of_its_view =
+      now.run == old->place.run && std::ranges::includes(now.views, old->place.views);
+  if (!file.stamp.is_same_file(old->stamp) || !(was_cut || is_of_its_view) ||
+      (!next_.tools.ends.empty() && next_.tools.ends.begin()->first < found) ||
+      file.stamp.links > 1 || !ask_for_writer(file.real).has_value()) {
+    return std::nullopt;
+  }
+  if (digest_of_start(folder_ / file.name, old->stamp.size) == old->digest) return true;
+  next_.cut[file.name] = found;
+  return false;
 }
 
 // A tool may have moved an old file to that name, which only its time of change shows. Not if the
@@ -273,7 +306,10 @@ void ManifestUpdate::enter(const ListedFile& file) {
     entry.may_change_unstamped = true;  // it is being written, and is digested as it is sent
   }
 
-  if (known && !notice && !visit && has_changed_unheard(file, *known, entry.digest)) {
+  const std::optional<bool> has_grown =
+      visit ? std::nullopt : has_kept_its_start(file, old, notice);
+  if (known && (has_grown == false ||
+                (!notice && !visit && has_changed_unheard(file, *known, entry.digest)))) {
     known->place.is_open_ended = true;
     if (is_doubted) known->digest = kUnknownBytes;
     if (!was_changed) change_state(*known, State::kChanged);
@@ -282,7 +318,7 @@ void ManifestUpdate::enter(const ListedFile& file) {
   if (!place(entry, file, old, notice) && notice && !visit &&
       heard_.custody.was_closed_last(file) && is_out_of_custody(file)) {
     // A file that is written in each superstep is ahead of its notices at every look.
-    if (was_changed) {
+    if (was_changed || has_grown == true) {
       next_.doubted.insert(file.name);
     } else {
       entry.state = State::kChanged;
@@ -378,6 +414,7 @@ Handover ManifestUpdate::hand_over(const Listing& listing) {
     if (is_open_for_writing(file.real) ||
         !stamp_of(file.real).value_or(FileStamp()).is_untouched_since(file.stamp)) {
       next_.open.insert(file.name);
+      if (may_only_grow(file) && !of_tools.contains(file.name)) next_.logs.insert(file.name);
     }
   }
   // This update has listed all that those have left.

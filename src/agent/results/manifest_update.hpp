@@ -35,9 +35,12 @@ class ManifestUpdate {
 
  private:
   void enter(const ListedFile& file);
-  bool place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice) const;
+  bool place(Entry& entry, const ListedFile& file, const Entry* old, const Notice* notice);
   bool is_out_of_custody(const ListedFile& file);
   bool has_changed_unheard(const ListedFile& file, const Entry& known, const Digest& digest);
+  bool may_only_grow(const ListedFile& file) const;
+  std::optional<bool> has_kept_its_start(const ListedFile& file, const Entry* old,
+                                         const Notice* notice);
   void enter_stays();
   void enter_absence(Entry& entry, const std::filesystem::path& path, const Fates& fates,
                      bool was_open);

@@ -184,7 +184,10 @@ void WriteListener::hear(const Header& header, const std::string& path) {
     const Notice notice{is_copy ? Place() : place_of(page)};
     if (!is_copy) note_deed(heard_.fates.writes, path, page);
     if (lies_in(path, folder_)) heard_.add(path, notice);
-    if (!collected_.empty()) heard_.custody.opened[path] = next_time();
+    if (!collected_.empty()) {
+      const FileTime time = heard_.custody.opened[path] = next_time();
+      if (header.kind != Header::Kind::kAppend) heard_.custody.edited[path] = time;
+    }
     if (worker) worker->unsealed.add(path, notice);
   }
 }

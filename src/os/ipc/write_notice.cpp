@@ -112,10 +112,11 @@ bool has_listener() {
 
 }  // namespace
 
-void tell_of_open_file(int file) {
+void tell_of_open_file(int file, bool only_appends) {
   if (!is_heard()) return;
   const int error = errno;
   if (Message message; read_path(file, message)) {
+    if (only_appends) message.header.kind = Header::Kind::kAppend;
     add_to_list(message);
     send_with_page(message);
   }
@@ -123,7 +124,7 @@ void tell_of_open_file(int file) {
 }
 
 void tell_of_name(int folder, const char* path) {
-  if (is_heard()) tell_by_name(folder, path, tell_of_open_file);
+  if (is_heard()) tell_by_name(folder, path, [](int file) { tell_of_open_file(file); });
 }
 
 void tell_of_folder(int folder, const char* path) {

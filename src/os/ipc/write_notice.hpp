@@ -56,7 +56,7 @@ struct Page {
 // The path follows it, with no link in its folders. With no path, it asks for a seal. That of a
 // delivery is answered only once the launcher has the files.
 struct Header {
-  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval, kDelivery, kTool };
+  enum class Kind : std::uint64_t { kWrite, kCopy, kRemoval, kDelivery, kTool, kAppend };
 
   Page page;
   std::uint64_t path_bytes = 0;
@@ -69,7 +69,7 @@ inline constexpr std::size_t kMostPathBytes = PIPE_BUF - sizeof(Header);
 
 // These keep errno. A relative path starts at the descriptor `folder`. A folder stands for all
 // that is in it.
-void tell_of_open_file(int file);
+void tell_of_open_file(int file, bool only_appends = false);
 void tell_of_name(int folder, const char* path);
 void tell_of_folder(int folder, const char* path);  // that was made, or found to be there
 void tell_of_copy(int file);  // of what was written on another disk, so that it replaces nothing

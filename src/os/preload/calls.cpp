@@ -151,7 +151,8 @@ auto open_checked(Act act, int folder, const char* path, int flags, const void* 
     note_opener(descriptor, flags, caller);
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
-      polder::write_notice::tell_of_open_file(descriptor);
+      polder::write_notice::tell_of_open_file(descriptor,
+                                              (flags & (O_APPEND | O_TRUNC)) == O_APPEND);
     return opened;
   }
 }

@@ -18,6 +18,7 @@
 #include <string_view>
 
 #include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/ordered_writes.hpp"
 
@@ -208,7 +209,12 @@ ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int fla
 }
 
 int ftruncate(int file, off_t length) noexcept {
-  return may_cut(written(file), length) ? POLDER_NEXT(ftruncate)(file, length) : 0;
+  if (!may_cut(written(file), length)) return 0;
+  const int result = POLDER_NEXT(ftruncate)(file, length);
+  // Its opening was told as one that only appends.
+  if (result == 0 && (::syscall(SYS_fcntl, file, F_GETFL) & O_APPEND) != 0)
+    polder::write_notice::tell_of_open_file(file);
+  return result;
 }
 
 int fallocate(int file, int mode, off_t offset, off_t length) {

@@ -26,6 +26,49 @@ module polder
     integer(c_int), private :: has_begun
   end type
 
+  type, bind(c) :: polder_stencil
+    integer(c_int64_t), private :: address
+    integer(c_int), private :: dimensions, reach
+  end type
+
+  type, bind(c) :: polder_field
+    type(polder_array) :: array  ! for polder_read, polder_write and their kin. A constant has none
+    integer(c_int), private :: kind
+    integer(c_int64_t), private :: number, element_size
+  end type
+
+  ! Good until its procedure returns, or its superstep ends. Bounds include both ends.
+  type, bind(c) :: polder_slice
+    integer(c_int64_t) :: lower(3), upper(3), owned_lower(3), owned_upper(3), step
+    integer(c_int64_t), private :: cells(17)
+  end type
+
+  type, bind(c) :: polder_network
+    integer(c_int64_t), private :: number, element_size
+    integer(c_int), private :: element
+  end type
+
+  ! Good until its visit returns.
+  type, bind(c) :: polder_node
+    type(polder_slice) :: slice
+    integer(c_int64_t) :: number, cell(3)
+    logical(c_bool) :: is_owned
+    integer(c_int), private :: element
+    integer(c_int64_t), private :: address
+  end type
+
+  abstract interface
+    subroutine polder_kernel(slice)
+      import
+      type(polder_slice), intent(in) :: slice
+    end subroutine
+
+    subroutine polder_node_visit(node)
+      import
+      type(polder_node), intent(in) :: node
+    end subroutine
+  end interface
+
   interface
     subroutine polder_start() bind(c, name='polder_f_start')
     end subroutine
@@ -202,9 +245,118 @@ module polder
       type(polder_step), intent(in) :: step
       character(*, c_char), intent(in) :: line
     end subroutine
+
+    function polder_f_declare_stencil(name, extents, reach, cell_time_ns, exchange_every, access, &
+                                      periodic) bind(c)
+      import
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: extents(..)
+      integer(c_int), value :: reach
+      real(c_double), intent(in), optional :: cell_time_ns
+      integer(c_int), intent(in), optional :: exchange_every, access
+      type(*), intent(in), optional :: periodic(..)
+      type(polder_stencil) :: polder_f_declare_stencil
+    end function
+
+    function polder_declare_field(stencil, name, mold) bind(c, name='polder_f_declare_field')
+      import
+      type(polder_stencil), intent(in) :: stencil
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: mold(..)
+      type(polder_field) :: polder_declare_field
+    end function
+
+    function polder_declare_record(stencil, name, mold) bind(c, name='polder_f_declare_record')
+      import
+      type(polder_stencil), intent(in) :: stencil
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: mold(..)
+      type(polder_field) :: polder_declare_record
+    end function
+
+    function polder_f_declare_constant(stencil, name, outside, load) bind(c)
+      use, intrinsic :: iso_c_binding, only: c_funptr
+      import
+      type(polder_stencil), intent(in) :: stencil
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: outside(..)
+      type(c_funptr), value :: load
+      type(polder_field) :: polder_f_declare_constant
+    end function
+
+    function polder_own(step, stencil) bind(c, name='polder_f_own')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_stencil), intent(in) :: stencil
+      type(polder_slice) :: polder_own
+    end function
+
+    subroutine polder_keep_stencil(step, stencil) bind(c, name='polder_f_keep_stencil')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_stencil), intent(in) :: stencil
+    end subroutine
+
+    subroutine polder_revert_stencil(step, stencil) bind(c, name='polder_f_revert_stencil')
+      import
+      type(polder_step), intent(in) :: step
+      type(polder_stencil), intent(in) :: stencil
+    end subroutine
+
+    function polder_f_declare_network(stencil, name, mold, cells, links) bind(c)
+      import
+      type(polder_stencil), intent(in) :: stencil
+      character(*, c_char), intent(in) :: name
+      type(*), intent(in) :: mold(..), cells(..)
+      type(*), intent(in), optional :: links(..)
+      type(polder_network) :: polder_f_declare_network
+    end function
+
+    subroutine polder_for_each_node(slice, network, visit)
+      import
+      type(polder_slice), intent(in) :: slice
+      type(polder_network), intent(in) :: network
+      procedure(polder_node_visit) :: visit
+    end subroutine
+
+    subroutine polder_node_value(node, value) bind(c, name='polder_f_node_value')
+      import
+      type(polder_node), intent(in) :: node
+      type(*), intent(inout) :: value(..)
+    end subroutine
+
+    subroutine polder_node_heard(node, link, value) bind(c, name='polder_f_node_heard')
+      import
+      type(polder_node), intent(in) :: node
+      integer(c_int), value :: link
+      type(*), intent(inout) :: value(..)
+    end subroutine
+
+    subroutine polder_set_node(node, value) bind(c, name='polder_f_set_node')
+      import
+      type(polder_node), intent(in) :: node
+      type(*), intent(in) :: value(..)
+    end subroutine
+  end interface
+
+  interface polder_advance
+    subroutine polder_advance_int32(stencil, steps, kernel)
+      import
+      type(polder_stencil), intent(in) :: stencil
+      integer(c_int32_t), intent(in) :: steps
+      procedure(polder_kernel) :: kernel
+    end subroutine
+
+    subroutine polder_advance_int64(stencil, steps, kernel)
+      import
+      type(polder_stencil), intent(in) :: stencil
+      integer(c_int64_t), intent(in) :: steps
+      procedure(polder_kernel) :: kernel
+    end subroutine
   end interface
 
   ! Points at this worker's tile, with its global bounds. To read, the bounds take in the halo.
+  ! Or at a field in a slice. For a kernel to read, the bounds take in the reach.
   interface polder_view
     subroutine polder_view_int32(step, array, mode, cells) bind(c, name='polder_f_view_int32')
       import
@@ -234,6 +386,42 @@ module polder
       import
       type(polder_step), intent(in) :: step
       type(polder_array), intent(in) :: array
+      integer(c_int), value :: mode
+      real(c_double), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_slice_int32(slice, field, mode, cells) &
+      bind(c, name='polder_f_view_slice_int32')
+      import
+      type(polder_slice), intent(in) :: slice
+      type(polder_field), intent(in) :: field
+      integer(c_int), value :: mode
+      integer(c_int32_t), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_slice_int64(slice, field, mode, cells) &
+      bind(c, name='polder_f_view_slice_int64')
+      import
+      type(polder_slice), intent(in) :: slice
+      type(polder_field), intent(in) :: field
+      integer(c_int), value :: mode
+      integer(c_int64_t), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_slice_real32(slice, field, mode, cells) &
+      bind(c, name='polder_f_view_slice_real32')
+      import
+      type(polder_slice), intent(in) :: slice
+      type(polder_field), intent(in) :: field
+      integer(c_int), value :: mode
+      real(c_float), pointer, intent(out) :: cells(..)
+    end subroutine
+
+    subroutine polder_view_slice_real64(slice, field, mode, cells) &
+      bind(c, name='polder_f_view_slice_real64')
+      import
+      type(polder_slice), intent(in) :: slice
+      type(polder_field), intent(in) :: field
       integer(c_int), value :: mode
       real(c_double), pointer, intent(out) :: cells(..)
     end subroutine
@@ -625,6 +813,40 @@ contains
     type(polder_array) :: polder_declare_array
     polder_declare_array = polder_f_declare_array(name, mold, upper, lower, halo, access, &
                                                   per_pod, cuts)
+  end function
+
+  function polder_declare_stencil(name, extents, reach, cell_time_ns, exchange_every, access, &
+                                  periodic)
+    character(*, c_char), intent(in) :: name
+    type(*), intent(in) :: extents(:)
+    integer(c_int), intent(in) :: reach
+    real(c_double), intent(in), optional :: cell_time_ns
+    integer(c_int), intent(in), optional :: exchange_every, access
+    type(*), intent(in), optional :: periodic(..)
+    type(polder_stencil) :: polder_declare_stencil
+    polder_declare_stencil = polder_f_declare_stencil(name, extents, reach, cell_time_ns, &
+                                                      exchange_every, access, periodic)
+  end function
+
+  ! Its cells have the type of `outside`, which is the value beyond the grid.
+  function polder_declare_constant(stencil, name, outside, load)
+    use, intrinsic :: iso_c_binding, only: c_funloc
+    type(polder_stencil), intent(in) :: stencil
+    character(*, c_char), intent(in) :: name
+    type(*), intent(in) :: outside(..)
+    procedure(polder_kernel) :: load
+    type(polder_field) :: polder_declare_constant
+    polder_declare_constant = polder_f_declare_constant(stencil, name, outside, c_funloc(load))
+  end function
+
+  ! Each of links(:, i) has the node that sets, the one that hears, and the delay.
+  function polder_declare_network(stencil, name, mold, cells, links)
+    type(polder_stencil), intent(in) :: stencil
+    character(*, c_char), intent(in) :: name
+    type(*), intent(in) :: mold(..), cells(:, :)
+    type(*), intent(in), optional :: links(..)
+    type(polder_network) :: polder_declare_network
+    polder_declare_network = polder_f_declare_network(stencil, name, mold, cells, links)
   end function
 
   ! The bounds of this worker's own cells.

@@ -107,15 +107,20 @@ polder_slice polder_own(polder_step step, polder_stencil* stencil) noexcept {
   return slice_of(stencil->own, stencil->dimensions);
 }
 
+void polder::c::advance(polder_stencil& stencil, Index steps, polder_kernel kernel, void* context,
+                        const void* caller) noexcept {
+  const auto step = [&](const core::RawSlice& raw) {
+    const polder_slice slice = slice_of(raw, stencil.dimensions);
+    kernel(&slice, context);
+  };
+  core::note_opener(job().untyped(), caller);
+  stencil.stencil->advance(steps, {step}, {"polder_advance"});
+}
+
 void polder_advance(polder_stencil* stencil, int64_t steps, polder_kernel kernel,
                     void* context) noexcept {
   if (kernel == nullptr) polder_fail("polder_advance needs a kernel");
-  const auto step = [&](const core::RawSlice& raw) {
-    const polder_slice slice = slice_of(raw, stencil->dimensions);
-    kernel(&slice, context);
-  };
-  core::note_opener(polder::c::job().untyped(), __builtin_return_address(0));
-  stencil->stencil->advance(steps, {step}, {"polder_advance"});
+  polder::c::advance(*stencil, steps, kernel, context, __builtin_return_address(0));
 }
 
 void polder_keep_stencil(polder_step step, polder_stencil* stencil) noexcept {

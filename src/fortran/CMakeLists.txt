@@ -5,6 +5,6 @@ execute_process(COMMAND ${POLDER_FORTRAN} -print-file-name=include/ISO_Fortran_b
 configure_file(${header} ISO_Fortran_binding.h COPYONLY)
 
 add_library(polder_fortran STATIC allocatable.cpp argument.cpp calls.cpp free_watch.cpp
-                                  keeping.cpp program.cpp)
+                                  keeping.cpp program.cpp stencil.cpp)
 target_include_directories(polder_fortran SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(polder_fortran PUBLIC polder_c)

@@ -3,22 +3,14 @@
 #include <algorithm>
 
 #include "c/binding.hpp"
-#include "fortran/argument.hpp"
+#include "fortran/handles.hpp"
 #include "fortran/keeping.hpp"
 #include "fortran/native.hpp"
 #include "polder/binding.hpp"
 
 namespace {
 
-using polder::fortran::Argument;
-using Any = const CFI_cdesc_t*;  // null for an optional argument that is absent
-
-std::vector<std::int64_t> points_in(Any points, int dimensions, std::size_t count = 1) {
-  auto indices = Argument(points).require_count(count * dimensions).integers();
-  for (auto point = indices.begin(); point != indices.end(); point += dimensions)
-    std::reverse(point, point + dimensions);
-  return indices;
-}
+using namespace polder::fortran;
 
 polder_box box_of(Any at, Any values, int dimensions) {
   if (values->rank != 0 && values->rank != dimensions)
@@ -44,12 +36,6 @@ std::string observe(polder_step step, std::string bytes) {
 }  // namespace
 
 // As in the module.
-struct FortranArray {
-  polder_array array;
-  int element;
-  int dimensions;
-};
-
 struct FortranState {
   std::uint32_t id;
   int element;
@@ -58,11 +44,6 @@ struct FortranState {
     Argument(values).require_type(element);
     return {id, values->elem_len};
   }
-};
-
-struct FortranStep {
-  polder_step step;
-  int has_begun;
 };
 
 extern "C" {
@@ -141,17 +122,9 @@ FortranStep polder_f_job() { return {polder_job()}; }
 
 void polder_f_view_real64(const FortranStep& in, const FortranArray& of, polder_view_mode mode,
                           CFI_cdesc_t* cells) {
-  Argument(cells).require_type(of.element);
-  if (cells->rank != of.dimensions) polder_fail("a view needs as many dimensions as its array");
+  require_fit(cells, of);
   const polder_view view = polder_take_view(in.step, of.array, mode, nullptr, 0);
-  static std::int64_t no_cells = 0;  // an empty pointer must still be associated
-  bool is_empty = false;
-  for (int d = 0; d < of.dimensions; ++d) {
-    const CFI_index_t extent = view.reach.end[d] - view.reach.begin[d];
-    cells->dim[of.dimensions - 1 - d] = {view.reach.begin[d], extent, view.strides[d]};
-    is_empty |= extent == 0;
-  }
-  cells->base_addr = is_empty ? &no_cells : polder_cell(&view, view.reach.begin);
+  point_at(cells, view.reach, view.strides, [&] { return polder_cell(&view, view.reach.begin); });
 }
 [[gnu::alias("polder_f_view_real64")]] decltype(polder_f_view_real64) polder_f_view_real32,
     polder_f_view_int32, polder_f_view_int64;

@@ -200,3 +200,25 @@ def test_the_example(start_job, tmp_path):
         plate[64, 64] += 100
     job = start_job(f"--shape 2x3 --local 1 {CALM}", build(tmp_path, "examples/heat.f90"))
     assert float(job.finish().stdout.split()[1]) == hottest
+
+
+@pytest.mark.parametrize("wraps", [False, True])
+def test_every_call_of_a_stencil(start_job, tmp_path, wraps):
+    built = build(tmp_path, "tests/languages/stencil.f90")
+    result = start_job("--shape 2x3 --local 2 --protect off", built, *["wraps"] * wraps).finish()
+    cells = np.arange(2000).reshape(40, 50)
+    for _ in range(3):
+        above = np.pad(cells, [(1, 0), (0, 0)], "wrap" if wraps else "constant")[:-1]
+        cells = above + np.append(np.arange(1, 50), -7)
+    lines = [f"3 visits, sum {cells.ravel() @ np.arange(2000)}"] + ["heard 3"] * (not wraps)
+    assert sorted(result.stdout.splitlines()) == lines, result.stderr
+
+
+def test_a_stencil_has_the_bits_of_cpp_through_a_crash(start_job, tmp_path):
+    built = build(tmp_path, "tests/languages/heat3d.f90", "-ffp-contract=off")
+    job = start_job("--shape 2x3 --local 6 --spares 1 --save-every job=20", built, 40, 4000)
+    job.wait_for_superstep(5)
+    with job.held():
+        job.crash_in_pod(1)
+    assert job.finish().digest.lower() == run(program("example-heat3d"), 40, 4000).digest
+    assert any(event["kind"] == "replayed" for event in job.events())

@@ -27,6 +27,8 @@ That sits where the agent answers all workers, so it holds for plain files, Zarr
 
 Left out are the folder of `--collect`, files that are `--unprotected`, and a host that has the working directory on a disk of its own.
 
+In one of 20 runs, separate tmpfs mounts passed for one shared folder: each root has inode 1, and two were made in one tick of the clock. So their device numbers count too.
+
 ## Costs
 
 Five keys in the store for each run, and one `statx` for each change beneath a shared folder. A machine's first change waits for the witnesses, until at most 5 s after it has heard the plan.

@@ -11,6 +11,7 @@
 #include "agent/results/request_file.hpp"
 #include "model/codec.hpp"
 #include "model/unprotected.hpp"
+#include "os/files/file_stamp.hpp"
 #include "os/ipc/input_socket.hpp"
 
 namespace polder::changes {
@@ -39,8 +40,9 @@ std::optional<FolderSight> sight_of(const fs::path& folder) {
 
 // A file server knows when a folder was made, and its clients may not.
 bool is_same(const FolderSight& one, const FolderSight& other) {
-  return one.inode == other.inode &&
-         (one.born_ns == other.born_ns || one.born_ns == 0 || other.born_ns == 0);
+  const auto may_agree = [](auto a, auto b) { return a == b || a == 0 || b == 0; };
+  return one.inode == other.inode && may_agree(one.born_ns, other.born_ns) &&
+         may_agree(one.device, other.device);
 }
 
 bool is_within(const fs::path& path, const fs::path& folder) {
@@ -48,7 +50,8 @@ bool is_within(const fs::path& path, const fs::path& folder) {
 }
 
 // The likeliest first.
-std::vector<fs::path> places_for_results(const std::vector<std::string>& program) {
+std::vector<fs::path> places_for_results(const std::vector<std::string>& program,
+                                         std::set<fs::path>& in_memory) {
   std::vector<fs::path> places;
   std::error_code none;
   for (const std::string& word : program) {
@@ -60,6 +63,7 @@ std::vector<fs::path> places_for_results(const std::vector<std::string>& program
   if (FILE* const table = ::setmntent("/proc/self/mounts", "re")) {
     while (const mntent* const mount = ::getmntent(table)) {
       if (::hasmntopt(mount, MNTOPT_RO) == nullptr) places.emplace_back(mount->mnt_dir);
+      if (std::string_view(mount->mnt_type) == "tmpfs") in_memory.insert(mount->mnt_dir);
     }
     ::endmntent(table);
   }
@@ -91,10 +95,15 @@ void SharedFolders::begin(const Plan& plan) {
   const auto own = addresses.find(options_.member.domain);
   if (witnesses_ == 0 || own == addresses.end() || own->second != options_.member.address) return;
   Sights sights;
-  for (const fs::path& place : places_for_results(options_.program)) {
+  std::set<fs::path> in_memory;
+  for (const fs::path& place : places_for_results(options_.program, in_memory)) {
     if (sights.size() == kMostFolders || input_socket::is_of_the_system((place / "").native()))
       continue;
-    if (const auto sight = sight_of(place)) sights[place] = *sight;
+    const auto sight = sight_of(place);
+    if (!sight) continue;
+    sights[place] = *sight;
+    if (in_memory.contains(place))
+      sights[place].device = stamp_of(place).value_or(FileStamp()).device;
   }
   own_notice_ = {{kPrefix + own->first, encode(sights).header}};
 }

@@ -12,7 +12,8 @@ struct FolderSight {
   std::uint64_t inode = 0;
   std::int64_t born_ns = 0;  // zero if the file system does not say
   bool is_mount = false;
-  POLDER_FIELDS(inode, born_ns, is_mount)
+  std::uint64_t device = 0;  // only of a tmpfs, since two of those can be alike in all else
+  POLDER_FIELDS(inode, born_ns, is_mount, device)
 };
 
 bool tells_of_folders(const StoreEntry& entry);

@@ -73,6 +73,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [The control store: one fresh etcd for each run](etcd.md)
 - [Envoys: how a fleet reaches the control store](envoys.md)
 - [What a start costs the keepers](keepers-work.md)
+- [A storm of leaders, and the ring that ends it](storm-of-leaders.md)
 - [Losing keepers, and who can take their place](losing-keepers.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)
@@ -190,6 +191,11 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A lease fences a machine that was evicted](leases.md)
 - [Results that outlive rank 0's disk](losing-the-editors-disk.md)
 - [A rank's own files are part of its state](own-files.md)
+- [A look cuts nothing](looks-cut-nothing.md)
+- [A book tells whose rows a shared log holds](shared-logs.md)
+- [A missing note does not mean that nothing was written](missing-notes.md)
+- [The kernel passes on the calls of a tool that lacks the library](static-tools.md)
+- [A machine that lacks a shared mount is sick](missing-mounts.md)
 - [What no restart can go on with is refused in a calm run](refusing-in-calm-runs.md)
 - [When most disks stand still together, nobody is to blame](stalls-of-shared-storage.md)
 - [Where the rules for files, forecasts and bad machines stand](after-the-five-rules.md)

@@ -27,7 +27,7 @@ Each passed its own tests. These showed only once they ran together:
 
 ## Still wrong
 
-[The known issues](../docs/known-issues.md#wrong-answers) list them. Two are new with own files: a shared log's doubled row, which the deleted tally had mostly covered, and the log that is cut back.
+Some wrong answers were left at that time. Two were new with own files: a [shared log](shared-logs.md) with a doubled row, which the deleted tally had mostly covered, and a [log that was cut back](looks-cut-nothing.md).
 
 ## Not shown
 

@@ -32,6 +32,7 @@ Nothing is restored until the replay comes to the name, and [a look cuts nothing
 | has only grown | The replay writes a draft. The file gets the rest once the draft is as long, or differs. |
 | was edited in place and closed, and other pods may be ahead | A draft until the last superstep that had edited it. Pod-mates read copies of it. |
 | is missing, older, rotated, or edited while nobody can be ahead | It is put back at once. |
+| stays open, and has grown but does not begin as saved | [It may be a log all the same](bugs/resume-doubled-rows-of-a-fortran-log-once.md), and is put back unless it is a table that other pods may be reading. |
 | is shared, grew while closed, or stays open and is edited in place | It is left to the rule for [replayed changes](replayed-changes.md). |
 | is too large for the save, and its bytes are under no name here | The job fails by name. |
 
@@ -63,5 +64,5 @@ Notes of format 3 still give a held log's size at the save, from their tally. A 
 
 Without the tally, a shared log got a row twice if its writer died between the `write` and the `close`. [Its book](shared-logs.md) has ended that.
 Another job's lines in a log that a rank holds open move to the displaced version at a restart. The descriptor's place would show only those that come after the rank's last line, and a log that is then left to the notes would get its own lines twice.
-A table that stays open and is edited in place is not put back while its disk has it. Nothing tells how far the earlier execution came, so a draft would have no end, and without one other pods would see it go back.
+A table that stays open and is edited in place is not put back while other pods may be ahead. Nothing tells how far the earlier execution came, so a draft would have no end, and without one other pods would see it go back.
 A Fortran unit that only an earlier superstep has opened still fails the restart by name. The save cannot hold the specifiers of its `open`, and to connect it without them would change its records silently.

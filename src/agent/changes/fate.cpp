@@ -25,19 +25,27 @@ Fate fate_of(const SavedFile& saved, const Evidence& found, Use use) {
       return found.can_others_be_ahead ? kEdited : kPutBack;
   }
 
-  if (!found.is_log && is_known) {
+  // That it does not begin as saved makes no table of it: a save can outlive its execution, and the
+  // replay may have written other times into the rows before it.
+  const bool is_log = found.is_log || (found.was_held && !found.was_emptied &&
+                                       !found.was_overwritten && !found.has_unheard_edits);
+  if (!is_log && is_known) {
     if (found.was_emptied) return kLeft;
     const bool is_intact =
         !found.is_short && !found.is_older && (found.is_same_file || found.was_changed);
-    if (is_intact && found.was_changed && !found.was_held && saved.is_whole() &&
-        use != Use::kOverwrite)
+    const bool can_go_back = is_intact && saved.is_whole() && use != Use::kOverwrite;
+    if (can_go_back && found.was_changed && !found.was_held)
       return found.can_others_be_ahead ? kEdited : kPutBack;
+    if (can_go_back && found.is_long && (found.was_held || (!found.has_notes && saved.goes_on))) {
+      if (!found.can_others_be_ahead) return kPutBack;
+      if (!found.was_overwritten && (found.was_replayed || !found.has_notes)) return kInDoubt;
+    }
     // Writes at fixed places bear a repeat, and other pods may be reading what is ahead.
     if (is_intact && (found.was_changed || found.was_held || !found.has_notes || found.may_differ))
       return kLeft;
   }
   if (found.has_saved_bytes) return kPutBack;
-  return found.was_emptied || (!found.is_log && !found.is_short) ? kLeft : kLost;
+  return found.was_emptied || (!is_log && !found.is_short) ? kLeft : kLost;
 }
 
 }  // namespace polder::changes

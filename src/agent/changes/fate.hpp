@@ -17,6 +17,7 @@ enum class Fate : std::uint8_t {
   kEdited,   // in place, and other pods may be reading it
   kPutBack,
   kLost,
+  kInDoubt,  // it may be a log, which must be put back, or a table that other pods are reading
 };
 
 struct Evidence {
@@ -24,6 +25,7 @@ struct Evidence {
   bool begins_as_saved = false;
   bool is_as_saved = false;
   bool is_short = false;
+  bool is_long = false;
   bool is_older = false;
   bool is_same_file = false;
   bool fits_a_draft = false;
@@ -34,6 +36,8 @@ struct Evidence {
   bool is_log = false;
   bool was_held = false;
   bool was_overwritten = false;
+  bool has_unheard_edits = false;
+  bool was_replayed = false;  // so the save may be of another execution than the bytes before it
   bool is_written_in_place = false;
   bool has_foreign_bytes = false;
   bool was_changed = false;  // these two since the save

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "agent/changes/disk_facts.hpp"
+#include "agent/changes/must_go_back.hpp"
 #include "agent/changes/own_files.hpp"
 #include "model/errors.hpp"
 
@@ -16,6 +17,11 @@ namespace fs = std::filesystem;
 bool is_same_file(const std::string& name, const SavedFile& saved) {
   const std::optional<FileStamp> now = stamp_of(name);
   return now && saved.stamp && now->is_same_file(*saved.stamp);
+}
+
+bool was_held(const Notes& notes) {
+  return std::ranges::any_of(notes,
+                             [](const auto& one) { return one.second.holder != Holder::kNobody; });
 }
 
 }  // namespace
@@ -116,7 +122,7 @@ Fate OwnFiles::fate_of(const std::string& name, const SavedFile& saved, Use use)
   const auto edits_again = [&](const auto& one) {
     return policy.is_made_again(one.first, one.second.last_edit);
   };
-  const auto is_held = [](const auto& one) { return one.second.holder != Holder::kNobody; };
+  const auto is_of_replay = [](const auto& one) { return one.second.noted_in != ViewNumber{}; };
   const auto is_ahead = [&](const Moment& origin) {
     return origin.boundaries.front() > worker_.start.boundaries.front();
   };
@@ -127,14 +133,17 @@ Fate OwnFiles::fate_of(const std::string& name, const SavedFile& saved, Use use)
       .is_as_saved =
           begins_as_saved && (now ? saved.stamp && now->size == saved.size() : !saved.stamp),
       .is_short = saved.stamp && (!now || now->size < saved.size()),
+      .is_long = now && now->size > saved.size(),
       .is_older = saved.stamp && (!now || now->modified < saved.stamp->modified),
       .is_same_file = is_same_file(name, saved),
       .fits_a_draft = !now || now->size <= kLargestShadowCopyBytes,
       .has_saved_bytes = saved.is_whole() || (appends && find_bytes(name, saved)),
       .has_notes = !notes.empty(),
       .is_log = appends,
-      .was_held = std::ranges::any_of(notes, is_held),
+      .was_held = was_held(notes),
       .was_overwritten = has_any(notes, &Note::has_overwritten),
+      .has_unheard_edits = has_any(notes, &Note::has_unheard_edits),
+      .was_replayed = std::ranges::any_of(notes, is_of_replay),
       // And not at its end, as Fortran appends. A stream that the way back opens has its place.
       .is_written_in_place = notes.empty() || std::ranges::any_of(notes, edits_again) ||
                              worker_.is_on_way_back || shadows_.all().contains(name) ||
@@ -222,7 +231,8 @@ bool OwnFiles::is_taken_over(const std::string& name) const {
 // Than the saved ones. A file that is missing or older has none, so to put it back loses nothing.
 bool OwnFiles::has_later_bytes(const std::string& name, const SavedFile& saved, Fate fate) const {
   const std::optional<FileStamp> now = stamp_of(name);
-  if (!now || fate != Fate::kPutBack) return now && (fate == Fate::kAhead || fate == Fate::kEdited);
+  if (!now || fate != Fate::kPutBack)
+    return now && (fate == Fate::kAhead || fate == Fate::kEdited || fate == Fate::kInDoubt);
   return last_change_of(name) || !saved.stamp || now->modified >= saved.stamp->modified;
 }
 
@@ -251,6 +261,7 @@ void OwnFiles::take_over(const std::string& name, Use use, bool is_taken_up) {
   // A draft goes on in the copy, which a reader may have open.
   if (shown_.erase(name) > 0 && fate != Fate::kAhead && fate != Fate::kEdited) shadows_.clear(name);
   if (!saved) return;
+  if (fate == Fate::kInDoubt) throw MustGoBack(fmt::format("a replay needs {} as it was", name));
   if (fate == Fate::kLost ? use == Use::kLook : fate == Fate::kLeft && use < Use::kContinue) return;
   if (fate == Fate::kLost && use != Use::kOverwrite && !run_.accepts_incomplete_save) {
     throw UsageError(fmt::format(
@@ -292,11 +303,14 @@ void OwnFiles::restore(const std::string& name, const SavedFile& saved, Fate fat
                                 fate == Fate::kEdited});
   }
   if (fate != Fate::kAsSaved) {
+    const Notes& notes = notes_on(name);
+    const bool may_be_log = appends || (size > saved.size() && (notes.empty() || was_held(notes)) &&
+                                        !has_any(notes, &Note::has_overwritten));
     // What this rank has rotated or edited since the save, it writes again.
     const bool is_own_doing =
         fate != Fate::kAhead &&
         (policy_for(name).is_emptied_again(name) ||
-         (!appends && (last_change_of(name) || shadows_.all().contains(name))));
+         (!may_be_log && (last_change_of(name) || shadows_.all().contains(name))));
     const std::uint64_t kept_from = saved.is_beginning_of(name) ? saved.size() : 0;
     const std::string staged = shadow + ".saved";
     if (saved.stamp && saved.is_whole()) saved.write_to(staged);

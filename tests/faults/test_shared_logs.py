@@ -1,10 +1,13 @@
 """A log of several ranks ends with a calm run's rows, or is refused with remedies that work."""
 
+import os
 import random
+import shutil
 
 import pytest
 
 from faults.test_held_by_libraries import calmly  # noqa: F401
+from faults.test_resumed_files import site  # noqa: F401
 from faults.test_shared_files import folder  # noqa: F401
 from local_cluster import wait_until
 
@@ -199,8 +202,8 @@ def test_going_back_leaves_a_calm_runs_rows_and_those_of_others(folder, way):  #
     rows, displaced = files["log"].split(), files[".polder-displaced-log"].split()
     assert sorted({*rows} - {"foreign"}) == ["before", *(f"r{row}" for row in rows_of(6))]
     assert len(rows) == len({*rows}) and "w5-0" in displaced and files["alarms"] == ""
-    # Nobody hears a command's end, so a row that comes before the next boundary may be its.
-    assert "foreign" in (displaced if way == "command" else rows)
+    # Nothing tells it from a row whose records were lost.
+    assert "foreign" in displaced and "foreign" not in rows
 
 
 def test_going_back_keeps_a_saved_row_that_came_after_later_ones(folder):  # noqa: F811
@@ -216,6 +219,99 @@ def test_going_back_keeps_a_saved_row_that_came_after_later_ones(folder):  # noq
     """
     rows = go_back_by_an_edit(folder, body)["log"].split()
     assert sorted(rows) == [f"r{row}" for row in rows_of(6)]
+
+
+def lose_records(folder, job, since, until):  # noqa: F811
+    """Nothing can be written among the notes from the first gate to the second."""
+    folder.await_gate(since)
+    [notes] = job.directory.glob(".polder-changes-*")
+    away = notes.rename(notes.with_name("away"))
+    notes.touch()
+    folder.open(since)
+    until()
+    notes.unlink()
+    away.rename(notes)
+
+
+GATED = f"""
+    for step in job.supersteps(8):
+        step.number in %s and gate(f"go{{step.number}}")
+        write("log", {ROW}, "a")
+"""
+
+
+@pytest.mark.parametrize("since, until", [(5, 7), (1, 3)], ids=["after the save", "before it"])
+def test_rows_that_could_not_be_recorded_are_there_once(folder, since, until):  # noqa: F811
+    job = folder.start(GATED % {since, until, 7}, save_every=4)
+    since < 4 or job.wait_for(lambda now: now["saved"] == 4)
+    lose_records(folder, job, f"go{since}", lambda: folder.await_gate(f"go{until}"))
+    job.wait_for(lambda now: any("cannot write" in hint for hint in now["hints"]))
+    folder.open("go3")
+    folder.await_gate("go7")
+    job.wait_for(lambda now: now["saved"] == 4)
+    folder.crash(awaits_rollback=False)
+    wait_until(lambda: sum(one["kind"] == "plan" for one in job.events()) > 1, "the next run")
+    folder.open("go7")
+    assert sorted(folder.finish()["log"].split()) == rows_of(8)
+
+
+def test_no_save_holds_rows_that_cannot_be_recorded(folder):  # noqa: F811
+    job = folder.start(GATED % {5}, save_every=2)
+    job.wait_for(lambda now: now["saved"] == 4)
+    lose_records(folder, job, "go5", job.finish)
+    assert job.finish().status == 1 and "cannot be recorded" in job.stderr
+    folder.start(GATED % {5}, save_every=2)
+    assert sorted(folder.finish()["log"].split()) == rows_of(8)
+
+
+APPENDS = """
+    if n is not None and n >= %d:
+        with open("log", "a") as file:
+            print(f"{n}-{rank}", file=file)
+"""
+
+
+@pytest.mark.parametrize(
+    "lost, options",
+    [("book", "--accept-changed-program"), ("notes", ""), ("book and notes", ""), ("none", "")],
+)
+def test_rows_that_outlive_their_records_are_there_once(folder, lost, options):  # noqa: F811
+    job = folder.start(GATED % {5, 7}, save_every=4)
+    folder.await_gate("go5")
+    job.wait_for(lambda now: now["saved"] == 4)
+    [notes] = job.directory.glob(".polder-changes-*")
+    files = [*notes.glob("*/*.book")] * ("book" in lost)
+    files += [path for path in notes.iterdir() if path.is_file() and "notes" in lost]
+    sizes = {path: path.stat().st_size for path in files}
+    folder.open("go5")
+    folder.await_gate("go7")
+    job.kill()
+    for path, size in sizes.items():
+        os.truncate(path, size)
+    folder.open("go7")
+    folder.start(GATED % {5, 7}, save_every=4, more=options)
+    files = folder.finish()
+    assert sorted(files["log"].split()) == rows_of(8)
+    displaced = sorted(files.get(".polder-displaced-log", "").split())
+    assert displaced == ([] if lost == "none" else rows_of(7)[24:])
+
+
+@pytest.mark.parametrize("first, remedy", [(0, "put back"), (5, "put back"), (5, "move away")])
+def test_a_log_whose_notes_were_deleted_is_refused_and_kept(site, first, remedy):  # noqa: F811
+    site.cut_power(APPENDS % first)
+    [notes] = site.path.glob("job/.polder-changes-*")
+    aside = notes.rename(site.path / "aside")
+    before = site.rows("log")
+    for _ in range(2):  # a refused resume leaves nothing that would let the next one pass
+        result = site.start("").finish()
+        assert result.status == 1 and "no record of which rows" in result.stderr, result
+        assert site.rows("log") == before
+    if remedy == "put back":
+        shutil.copytree(aside, notes, dirs_exist_ok=True)
+    else:
+        (site.out / "log").rename(site.path / "log")
+    site.finish()
+    assert sorted(site.rows("log")) == rows_of(10)[6 * first :]
 
 
 def test_a_log_that_is_named_by_a_process_id_keeps_its_last_rows(folder):  # noqa: F811

@@ -12,6 +12,7 @@
 #include "model/errors.hpp"
 #include "model/unprotected.hpp"
 #include "os/files/entry_log.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::changes {
 namespace {
@@ -29,6 +30,14 @@ Descriptor open_to_append(const fs::path& book) {
 }
 
 }  // namespace
+
+void refuse_log_of_unknown_length(const std::string& name) {
+  throw UsageError(fmt::format(
+      "the job has no record of which rows of the log '{}' its save holds, so it could write some "
+      "twice. If the hidden folder {}JOB was lost, put it back and resume. If not, move the log "
+      "away and resume. The new one may then lack saved rows. {}",
+      name, input_socket::kNotebookPrefix, offer_to_unprotect(name)));
+}
 
 LogBook::LogBook(const Run& run, const Execution& worker, Notebook& notebook, std::string name)
     : run_(run),
@@ -84,21 +93,41 @@ void LogBook::close(std::optional<ByteRange> exactly) const {
   add(record);
 }
 
+void LogBook::make_up_for(const LogRecord& opening) const {
+  try {
+    add(opening);
+    close(std::nullopt);
+  } catch (const std::system_error& error) {
+    // The save itself holds a log of one rank.
+    if (!is_shared_log(false)) throw;
+    throw UsageError(
+        fmt::format("the rows of the shared log '{}' cannot be recorded for a save: {}. Make room "
+                    "there, or let the job write there, and resume. {}",
+                    name_, error.what(), offer_to_unprotect(name_)));
+  }
+}
+
+std::set<Rank> LogBook::writers(bool joins) const {
+  std::set<Rank> ranks;
+  if (joins) ranks.insert(worker_.rank);
+  for (const auto& [author, note] : notebook_.notes_on(name_)) {
+    if (note.has_written) ranks.insert(author.rank);
+  }
+  return ranks;
+}
+
 // Fortran appends by a seek, so a file that nobody has edited in any other way counts too.
 bool LogBook::is_shared_log(bool joins) const {
   const Notes& notes = notebook_.notes_on(name_);
-  std::set<Rank> writers;
-  if (joins) writers.insert(worker_.rank);
   bool is_edited = false;
   bool is_extended = false;
   for (const auto& [author, note] : notes) {
-    if (note.has_written) writers.insert(author.rank);
     is_edited |= note.last_edit || note.has_overwritten || note.is_database;
     is_extended |= note.last_append.number != 0;
   }
   const bool is_appended_to = has_any(notes, &Note::has_appended);
   const bool is_shared =
-      writers.size() > 1 || (is_appended_to && has_any(notes, &Note::has_foreign_bytes));
+      writers(joins).size() > 1 || (is_appended_to && has_any(notes, &Note::has_foreign_bytes));
   return is_shared && (is_appended_to || (!is_edited && (is_extended || exists()))) &&
          stamp_of(name_).value_or(FileStamp()).is_file() && !is_of_sqlite(name_);
 }
@@ -138,12 +167,72 @@ std::vector<Span> LogBook::spans_by_notes(std::uint64_t size) const {
   return spans;
 }
 
+// They may be somebody else's, or rows whose records were lost. A save syncs the book, so they are
+// none of its rows.
+std::vector<ByteRange> LogBook::unexplained(const std::vector<LogRecord>& known, std::uint64_t size,
+                                            const SavedFile* saved) const {
+  const std::uint64_t held = saved != nullptr && saved->is_beginning_of(name_) ? saved->size() : 0;
+  std::uint64_t saved_end = held;
+  std::uint64_t later_begin = size;
+  const std::vector<Span> noted = spans_by_notes(size);
+  for (const auto& [author, note] : notebook_.notes_on(name_)) {
+    // The book lacks what has replaced the log, such as its head.
+    if (known.empty() || (note.replaced && note.replaced->stretch == note.last.stretch))
+      saved_end = std::max({saved_end, note.size_left.value_or(0), note.last_append.size_left});
+  }
+  if (known.empty()) return gaps_in({saved_end, size}, {});
+
+  const std::vector<Span> spans = spans_of(known, size);
+  if (!spans.empty()) saved_end = std::max(saved_end, spans.front().bytes.begin);
+  for (const Span& span : spans) {
+    if (is_made_again(span.opening)) {
+      later_begin = std::min(later_begin, span.bytes.begin);
+    } else {
+      saved_end = std::max(saved_end, span.bytes.end);
+    }
+  }
+  for (const Span& span : noted) later_begin = std::min(later_begin, span.bytes.begin);
+  if (size > held && std::ranges::max(known, {}, &LogRecord::size).size < held)
+    refuse_log_of_unknown_length(name_);
+  return gaps_in({std::max(held, std::min(saved_end, later_begin)), size}, spans);
+}
+
+bool LogBook::is_noted(const Span& span) const {
+  return std::ranges::any_of(notebook_.notes_on(name_), [&](const auto& one) {
+    const auto& [author, note] = one;
+    if (author != Author{span.opening.run, static_cast<Rank>(span.opening.rank)}) return false;
+    if (span.is_open) return note.last.stretch >= span.opening.stretch;
+    return std::pair(note.last_append.stretch, note.last_append.size_left) >
+           std::pair(span.opening.stretch, span.bytes.begin);
+  });
+}
+
+bool LogBook::has_unexplained_bytes(const SavedFile* saved) const {
+  if (run_.may_differ || writers(true).size() < 2 || !is_shared_log(true)) return false;
+  std::uint64_t size = size_on_disk(name_);  // first, as a record comes before its bytes
+  std::vector<LogRecord> known = records();
+  const auto first_new = std::ranges::find(known, run_.id, &LogRecord::run);
+  if (first_new != known.end()) size = std::min(size, first_new->size);
+  known.erase(first_new, known.end());
+  const auto lacks_note = [&](const Span& span) {
+    return span.bytes.begin < span.bytes.end && is_made_again(span.opening) && !is_noted(span);
+  };
+  return !unexplained(known, size, saved).empty() ||
+         std::ranges::any_of(spans_of(known, size), lacks_note);
+}
+
 // What it takes out and what it will put back are on disk before the log changes.
-LogRecord LogBook::begin_cut(const std::vector<LogRecord>& known) const {
+LogRecord LogBook::begin_cut(const std::vector<LogRecord>& known, bool joins,
+                             const SavedFile* saved) const {
   LogRecord cut = record_of(kCutting);
   const std::uint64_t size = cut.size;
-  const auto ranges = bytes_of(known.empty() ? spans_by_notes(size) : spans_of(known, size),
-                               [&](const Span& span) { return is_made_again(span.opening); });
+  std::vector<Span> spans = known.empty() ? spans_by_notes(size) : spans_of(known, size);
+  if (writers(joins).size() > 1) {
+    for (const ByteRange gap : unexplained(known, size, saved))
+      spans.push_back({{.boundaries = UINT64_MAX, .stretch = UINT64_MAX}, gap});
+  }
+  const auto ranges =
+      bytes_of(spans, [&](const Span& span) { return is_made_again(span.opening); });
   if (!ranges) {
     throw UsageError(fmt::format(
         "ranks added to the log '{}' at the same time from both sides of the save, so the rows "
@@ -172,7 +261,7 @@ LogRecord LogBook::begin_cut(const std::vector<LogRecord>& known) const {
 }
 
 // The first worker to come does it, and the next one finishes it if that one dies.
-void LogBook::cut_back(bool joins) const {
+void LogBook::cut_back(bool joins, const SavedFile* saved) const {
   if (!run_.may_differ || !is_shared_log(joins)) return;
   const auto is_of_this_run = [&](const LogRecord& one) { return one.run == run_.id; };
   const auto is_done = [&](const std::vector<LogRecord>& known) {
@@ -183,7 +272,7 @@ void LogBook::cut_back(bool joins) const {
   checked(TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)), "cannot lock " + book_.string());
   for (std::vector<LogRecord> known; !is_done(known = records());) {
     const bool is_begun = !known.empty() && known.back().event == kCutting;
-    const LogRecord cut = is_begun ? known.back() : begin_cut(known);
+    const LogRecord cut = is_begun ? known.back() : begin_cut(known, joins, saved);
     if (size_on_disk(name_) > cut.size) fs::resize_file(name_, cut.size);
     if (stamp_of(rest_)) append_bytes(rest_, 0, size_on_disk(rest_), name_);
     Unsynced log;

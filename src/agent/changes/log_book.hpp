@@ -1,20 +1,25 @@
 // The rule for a log that several ranks add to. A book beside the notes records where each
 // opening's bytes lie. If a dead worker's opening may have written, all pods go back. A run that
-// may differ from the last first takes out of the log all that it will write again. See
+// may differ from the last first takes out of the log all that it will write again, and all
+// bytes beyond the save that no record explains. Any other run that finds such bytes goes back. See
 // journal/shared-logs.md. All calls block, and throw std::runtime_error to fail the job.
 #pragma once
 
 #include "agent/changes/notebook.hpp"
 #include "agent/changes/replay_policy.hpp"
+#include "agent/changes/saved_files.hpp"
 #include "agent/changes/spans.hpp"
 
 namespace polder::changes {
+
+[[noreturn]] void refuse_log_of_unknown_length(const std::string& name);
 
 class LogBook {
  public:
   LogBook(const Run& run, const Execution& worker, Notebook& notebook, std::string name);
 
   bool exists() const { return count() > 0; }
+  const std::filesystem::path& path() const { return book_; }
 
   // Before the first byte, and once the notes tell of the last. A worker has one opening at a time,
   // which stands for all that overlap it. These three throw std::system_error.
@@ -22,8 +27,17 @@ class LogBook {
   void close(std::optional<ByteRange> exactly) const;
   void open_after_rewriting(std::uint64_t from) const;
 
-  // For a worker that has started again. Before it uses the name at all, perhaps to add to it:
-  void cut_back(bool joins) const;
+  // In place of records that could not be written: one span from then to now. It must be there
+  // before a save, whose rows would otherwise pass for later ones.
+  LogRecord opening() const { return record_of(LogRecord::Event::kOpening); }
+  void make_up_for(const LogRecord& opening) const;
+
+  // For a worker that has started again, with what its save has of the log, if anything. Before it
+  // uses the name at all, perhaps to add to it:
+  void cut_back(bool joins, const SavedFile* saved) const;
+  // Whether earlier runs have left bytes beyond the save that the notes would not keep from being
+  // written again.
+  bool has_unexplained_bytes(const SavedFile* saved) const;
   // Before it really appends. Whether an opening of its rank was never closed, and may have
   // written.
   bool has_half_append() const;
@@ -36,7 +50,12 @@ class LogBook {
   std::uint64_t count() const;
   std::vector<LogRecord> records(std::uint64_t first = 0) const;
   std::vector<Span> spans_by_notes(std::uint64_t size) const;
-  LogRecord begin_cut(const std::vector<LogRecord>& known) const;
+  std::set<Rank> writers(bool joins) const;
+  bool is_noted(const Span& span) const;
+  std::vector<ByteRange> unexplained(const std::vector<LogRecord>& known, std::uint64_t size,
+                                     const SavedFile* saved) const;
+  LogRecord begin_cut(const std::vector<LogRecord>& known, bool joins,
+                      const SavedFile* saved) const;
 
   const Run& run_;
   const Execution& worker_;

@@ -87,6 +87,17 @@ bool may_have_written(const Span& span, const std::vector<Span>& all) {
       });
 }
 
+std::vector<ByteRange> gaps_in(ByteRange range, const std::vector<Span>& all) {
+  std::vector<Span> with_range = all;
+  with_range.push_back({.bytes = range});
+  std::vector<ByteRange> gaps;
+  for (const auto& [part, cover] :
+       covers_of(with_range, [&](const Span& one) { return &one == &with_range.back(); })) {
+    if (cover.chosen_loose > 0 && cover.exact + cover.loose == 0) gaps.push_back(part);
+  }
+  return gaps;
+}
+
 std::optional<std::vector<ByteRange>> bytes_of(const std::vector<Span>& all,
                                                const std::function<bool(const Span&)>& is_chosen) {
   std::vector<ByteRange> ranges;

@@ -43,6 +43,9 @@ std::vector<Span> spans_of(std::span<const LogRecord> records, std::uint64_t siz
 // False if all bytes within that span are shown to be others'.
 bool may_have_written(const Span& span, const std::vector<Span>& all);
 
+// The bytes within that range which lie in no span, in order.
+std::vector<ByteRange> gaps_in(ByteRange range, const std::vector<Span>& all);
+
 // The bytes of the chosen spans, in order. None if they cannot be told from those of other spans.
 // What somebody else has added is among them only if it lies in a span that is not exact.
 std::optional<std::vector<ByteRange>> bytes_of(const std::vector<Span>& all,

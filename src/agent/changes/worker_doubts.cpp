@@ -2,10 +2,12 @@
 // unheard or notes are outdated. See journal/going-back.md.
 #include <fmt/core.h>
 
+#include "agent/changes/drafts.hpp"
 #include "agent/changes/must_go_back.hpp"
 #include "agent/changes/worker_changes.hpp"
 #include "model/errors.hpp"
 #include "model/unprotected.hpp"
+#include "protocol/identity.hpp"
 
 namespace polder::changes {
 
@@ -89,6 +91,40 @@ LogBook WorkerChanges::book_of(const std::string& name) const {
   return {context_.run, execution_, context_.notebook_for(name), name};
 }
 
+void WorkerChanges::record(const std::string& name,
+                           const std::function<void(const LogBook&)>& write) {
+  const LogBook book = book_of(name);
+  context_.try_writing([&] {
+    try {
+      write(book);
+    } catch (const std::system_error&) {
+      unrecorded_.try_emplace(name, book.opening());
+      throw;
+    }
+  });
+}
+
+void WorkerChanges::sync_books() {
+  for (const auto& [name, opening] : std::exchange(unrecorded_, {}))
+    record(name, [&, &from = opening](const LogBook& book) { book.make_up_for(from); });
+  context_.try_writing([&] { unsynced_books_.sync(context_.watch); });
+}
+
+// Before a resumed worker first adds to a file. A save of an earlier release does not say when the
+// job began, so there only its own word shows that the job has written the file.
+void WorkerChanges::require_rows_to_be_explained(const std::string& name, Kind kind) {
+  if (run_number(context_.run.id) == 1 || !explained_logs_.insert(name).second) return;
+  const SavedFile* const saved = own_.pending(name);
+  const bool needs_notes = saved != nullptr
+                               ? saved->is_shared && (saved->appends || kind == Kind::kAppend)
+                               : kind == Kind::kAppend && execution_.job_began != FileTime();
+  if (needs_notes && size_on_disk(name) > 0 && is_unknown(name)) refuse_log_of_unknown_length(name);
+  const LogBook book = book_of(name);
+  if (book.has_unexplained_bytes(saved))
+    throw MustGoBack(fmt::format("the shared log {} has bytes that no note explains", name), true);
+  if (book.exists()) unsynced_books_.add(book.path());
+}
+
 void WorkerChanges::require_no_half_append(const std::string& name) const {
   if (!name.empty() && !changed_.contains(name) && !own_.is_taken_over(name) &&
       book_of(name).has_half_append())
@@ -106,7 +142,7 @@ void WorkerChanges::cut_back_unused_logs() {
     if (!notebook->is_read_since(started_)) notebook->refresh();
     for (const auto& [name, notes] : notebook->all()) {
       if (!name.empty() && notes.size() > 1 && book_of(name).exists())
-        book_of(name).cut_back(false);
+        book_of(name).cut_back(false, own_.pending(name));
     }
   }
 }

@@ -62,7 +62,8 @@ void JobLeader::think(const Progress& own) {
   const auto has_replayed = [](const Summary& pod) { return pod.edition.first > ViewNumber{}; };
   if (decisions_.lacks_notes && (context_.plan->resumes_a_halt ||
                                  std::ranges::any_of(pod_summaries_.summaries(), has_replayed)))
-    return go_back(context_, {"a replay would lack notes on files, which could not be written"});
+    return go_back(context_,
+                   {"a replay would lack notes on files, which could not be written", true});
   const auto by_job_progress = [](const Summary& pod) {
     const Progress& progress = pod.spread.fastest[kJobLevel];
     return std::pair(progress.sent, progress.superstep);

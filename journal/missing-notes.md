@@ -38,6 +38,6 @@ A file from before the job is cleared as on the first host. The way back now not
 - The rule reads a clock, though only to decide whether to refuse. A file server may lag by five minutes. If a host with a disk of its own lags behind the rank's first host, the files of that many first seconds pass for older than the job.
 - A save of an earlier release has no time, so each file without a note counts as unknown in that job.
 - A new host that got a file after the job began is refused if the way back empties that file. Nothing is lost.
-- With the notes lost, a replay cannot know which rows after the save a log of several ranks has already.
+- With the notes lost, a replay cannot know which rows after the save a log of several ranks has already, so [it is refused](shared-logs.md#bytes-that-no-record-explains).
 
 **Test.** `tests/faults/test_untaken_files.py` and `test_resumed_files.py`.

@@ -32,13 +32,35 @@ Any other span reaches from the size at the opening to that at the close, so oth
 | when | then |
 |---|---|
 | a replay finds an opening of its rank that was never closed | If exact spans of others cover all bytes since, it had not written, and the replay goes on. Otherwise all pods go back. |
-| a run may differ from the last, as it does after that | The first worker at the log takes out every span from beyond the save, and keeps those bytes in a displaced copy. Saved rows that came late close up. So do bytes in no span, which are somebody else's. |
+| a run may differ from the last, as it does after that | The first worker at the log takes out every span from beyond the save, and keeps those bytes in a displaced copy. Saved rows that came late close up. Bytes in no span go too, if they lie beyond the save. |
 | two spans from both sides of the save overlap, and neither is exact | The job fails by name, and leaves the log as it is. |
 
 A log that the new run never opens is cut as the job finishes, since its rows may have come from the lost value alone.
 The cut holds a lock on the book. What it takes out and puts back is synced first, so the next worker can finish it after a crash.
 
 No event is needed for a log that is emptied or shortened. Each record has the log's size, and how many records were there before that was taken. Those earlier spans end at that size.
+
+## Bytes that no record explains
+
+The first design took bytes in no span for somebody else's, and trusted the notes in an ordinary resume. So rows came twice with status 0 if their records could not be written, were lost in a power cut, or were deleted. Tests showed all three.
+The rule is now that **unexplained bytes beyond the save never stay beside their replay.**
+
+| when | then |
+|---|---|
+| a rank saves | Its books are synced. Records that could not be written are made up for by one span. If that fails too for a shared log, the job fails by name and keeps its last save. So a byte in no span is no saved row. |
+| a resume finds bytes beyond the save in no span, or a span that the notes lack | All pods go back, as a run that may differ. |
+| a run may differ | The cut takes such bytes too. |
+| a log has changed since the job began and has no note, or its book ends before the rank's saved size | The saved length is unknown. The job fails by name before it touches the log. |
+
+These were judged on paper:
+
+| option | verdict |
+|---|---|
+| sync each record before its row | A sync for each opening, and no help against a full disk or a deletion. |
+| cut to the size in the rank's own save | Each rank takes that at a moment of its own, so it may lack others' saved rows. It serves as a lower bound. |
+| cut at once in the ordinary resume | The old notes would still vouch for rows that are gone. Going back costs a start, and has a path that is tested. |
+
+The price is that a stranger's line beyond the save looks like a row without records. It moves to the displaced copy, and costs a resume one going back. A save syncs one more file for each log, which was not timed.
 
 ## Costs
 
@@ -52,7 +74,13 @@ A calm opening costs its agent two more small writes, with no sync, and no furth
 
 ## What remains
 
-- Openings for which neither a note nor a record could be written look like somebody else's, so their rows can come twice when all pods go back. So can rows that outlive their unsynced records in a real power cut.
+All of this is from reading, and none was reproduced.
+
+- If the notes are deleted before the first job save, or a save of an earlier release does not list the log, its rows pass for an earlier job's and can come twice.
+- A rank that saves before any other has come to the log takes it for its own. If the notes are then deleted, and it is the first back, others' rows of that superstep move to the displaced copy.
+- A file counts as a shared log only if the notes or the joining rank show two writers. In a log of one rank, rows that outlive their notes pass for a stranger's.
+- Unrecorded rows are missed if they lie within a span that is not exact and whose own note has survived, or before a saved row that came late and before any recorded later one.
+- A resume needlessly refuses a log that a stranger has changed since the job began, if the job has never opened it.
 - Without a book, as after an upgrade or a move of the log, the cut goes by the sizes in the notes. A late saved row then moves to the displaced copy.
-- A worker that finds its dead opening reads the whole book.
+- Each resumed worker reads the whole book once, and again if it finds its dead opening.
 - None of this has run on NFS, where concurrent appends are not safe for the log itself.

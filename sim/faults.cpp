@@ -48,10 +48,10 @@ void Faults::on_commit(const StoreEntry& entry) {
   if (ledger_.view(pod).fault.find(" is sick") != std::string::npos)
     swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
   if (ledger_.view(pod).swap.reason.empty()) return;
-  swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
-  if (world_.random.percent(50)) return;
   Agents agents = ledger_.members(pod);
-  agents.push_back(swapped_out_.back());
+  if (!ledger_.view(pod).swap.is_of_the_lead)
+    agents.push_back(swapped_out_.emplace_back(&world_.agent(ledger_.view(pod).leaving->id)));
+  if (world_.random.percent(50)) return;
   Agent* victim = world_.random.pick(agents);
   victim->after(world_.random.skewed(500ms, 4), [=, this] { inflict(kCrash, *victim); });
 }

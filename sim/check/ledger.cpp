@@ -112,9 +112,11 @@ void Ledger::install(Pod pod, const PodView& view) {
     }
   }
   if (!view.swap.reason.empty()) {
-    const Host& slow = world_.agent(view.leaving->id).host();
+    const Member& swapped =
+        view.swap.is_of_the_lead ? leader_of(views_[index(pod)]) : *view.leaving;
+    const Host& slow = world_.agent(swapped.id).host();
     require(slow.probe_time > Host().probe_time, "{} was swapped, although it is not slow",
-            view.leaving->name);
+            swapped.name);
     swapped_.insert(pod);
   }
   views_[index(pod)] = view;

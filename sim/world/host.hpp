@@ -70,6 +70,7 @@ struct Host {
   std::string domain;
   Disk disk;
   ProbeTime probe_time = std::chrono::microseconds(40);
+  Duration backlog{};  // by which all that it sends is late
   Ailment ailment{};
   Quarantine quarantine;
   Agent* agent = nullptr;           // while one runs

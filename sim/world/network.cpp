@@ -116,7 +116,7 @@ Duration Network::delay(const Host& from, const Host& to, Lane lane, Time depart
     lanes.fill(departure + world_.random.up_to(wake));
   }
   Time& last = lanes[index(lane)];
-  last = std::max(last, departure + world_.random.between(most / 4, most));
+  last = std::max(last, departure + from.backlog + world_.random.between(most / 4, most));
   return last - world_.clock.now();
 }
 

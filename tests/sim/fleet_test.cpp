@@ -1,8 +1,12 @@
 // Pods of up to 64 machines, on hosts where messages take time.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <thread>
 
+#include "protocol/membership/roster.hpp"
+#include "scale/fleet.hpp"
+#include "scale/ring_worker.hpp"
 #include "scale/roles.hpp"
 #include "scale/storm.hpp"
 #include "schedule.hpp"
@@ -28,6 +32,64 @@ TEST(CrowdedHosts, EvictOnlyWhoHasCrashedAndThatWithinASecond) {
   EXPECT_EQ(report.ending, "");
   EXPECT_THAT(report.evictions, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Lt(1s))));
   EXPECT_THAT(report.restarts, testing::SizeIs(3));
+}
+
+// Two pods of 24 with no spare, whose steps take about 4 ms.
+class TwoRings : public testing::Test, Observer {
+ protected:
+  TwoRings() {
+    world_.observers = {this};
+    for (std::size_t host = 0; host < 48; ++host) world_.add_host(fmt::format("d{}", host));
+    boot_all(world_);
+    run_for(1s);
+  }
+
+  void run_for(Duration span) {
+    for (const Time end = world_.clock.now() + span; world_.clock.now() < end;) world_.clock.step();
+  }
+  PodView view(std::size_t pod) { return pods_of(world_).at(pod).view; }
+  Host& host_of(const Member& member) { return world_.agent(member.id).host(); }
+
+  void on_effect(Agent&, Effect& effect) override {
+    if (const auto* note = std::get_if<effect::Note>(&effect)) ++notes_[note->kind];
+  }
+
+  std::map<std::string, int> notes_;
+  World world_{1,
+               {.shape = {{2, 24}}, .machines = 48, .expected_crash_gap = 10s},
+               {.round = 5ms},
+               [](Port& port) { run_ring_worker(port, Audience::kNeighbours); }};
+};
+
+TEST_F(TwoRings, SaveAlthoughMostPositionsAreFiftyStepsOld) {
+  run_for(5s);
+  EXPECT_GE(notes_["save"], 10);
+  for (const PodStatus& pod : pods_of(world_)) {
+    EXPECT_GT(index(pod.saved[kJobLevel].superstep), 1000);
+  }
+  EXPECT_EQ(notes_["view"], 2);
+}
+
+TEST_F(TwoRings, TakeTheLeadFromLeadersThatFallBehindWithNoRollback) {
+  world_.weather.round = 100ms;
+  const std::array before{view(0), view(1)};
+  for (const PodView& first : before) host_of(leader_of(first)).backlog = 200ms;
+  run_for(30s);
+  for (const std::size_t pod : {0, 1}) {
+    EXPECT_EQ(leader_of(view(pod)), machines_by_office(before.at(pod)).at(1));
+    EXPECT_TRUE(std::ranges::is_permutation(view(pod).seats, before.at(pod).seats));
+  }
+  EXPECT_EQ(notes_["view"], 4);
+  EXPECT_EQ(notes_["restart"], 2);
+  EXPECT_EQ(notes_["rollback"], 0);
+}
+
+TEST_F(TwoRings, LeaveTheLeadAloneWhenManyMembersLag) {
+  world_.weather.round = 100ms;
+  const PodView first = view(1);
+  for (std::size_t seat = 8; seat < 24; ++seat) host_of(first.seats.at(seat)).backlog = 200ms;
+  run_for(30s);
+  EXPECT_EQ(notes_["view"], 2);
 }
 
 class Roles : public testing::TestWithParam<std::size_t> {};

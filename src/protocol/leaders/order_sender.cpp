@@ -97,10 +97,15 @@ void OrderSender::send(const Orders::Standing& standing, const std::vector<Order
   const bool changed = is_news(standing, limits);
   const bool is_due = heartbeat_.allows(context_.now, kHeartbeat) || changed;
   if (!is_due && !has_ring(view_)) return;
-  Orders orders = draft(standing, limits, reports);
+  const Orders orders = draft(standing, limits, reports);
+  // The deputies come first, as they take a delay for a crash.
+  if (is_due) serve_the_rest(orders, changed, reports);
   serve_ring(orders, changed, reports);
-  if (!is_due) return;
+}
 
+void OrderSender::serve_the_rest(Orders orders, bool changed,
+                                 const std::map<MachineId, Report>& reports) {
+  const Orders::Standing& standing = orders.standing;
   if (sharing_board_.allows(context_.now, kGapBetweenBoards))
     orders.summaries = pod_summaries_.for_members();
   const bool is_repeat =

@@ -27,6 +27,7 @@ class OrderSender {
 
   Orders draft(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
                const std::map<MachineId, Report>& reports) const;
+  void serve_the_rest(Orders orders, bool changed, const std::map<MachineId, Report>& reports);
   void serve_ring(const Orders& orders, bool is_changed,
                   const std::map<MachineId, Report>& reports);
   bool is_news(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits);

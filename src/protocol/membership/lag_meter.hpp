@@ -1,5 +1,6 @@
 // Finds the member of a pod that stalls again and again, or whose link is far slower than the
-// others'. It needs no messages but the reports and orders that flow anyway.
+// others', or else that the leader itself has fallen behind. It needs no messages but the reports
+// and orders that flow anyway.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -9,6 +10,7 @@ namespace polder {
 struct Laggard {
   Member member;
   std::string reason;
+  bool is_for_its_office = false;
 };
 
 // Lives for one view, on the leader.
@@ -37,11 +39,14 @@ class LagMeter {
     int score = 0;  // seconds in which it lagged, less those in which it did not
   };
 
+  std::vector<Duration> sorted(auto measure) const;
   Duration median(auto measure) const;
+  Duration backlog() const;
 
   const Context& context_;
   std::map<MachineId, Chart> charts_;
   std::optional<Laggard> laggard_;
+  Duration least_round_trip_ = Duration::max();  // to any other machine
   Throttle reading_;
 };
 

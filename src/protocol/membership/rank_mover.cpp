@@ -82,11 +82,27 @@ std::optional<Change> RankMover::faster_seating() {
   if (!straggler || (stragglers_.is_for_its_processor() && !leader_.is_protected()))
     return std::nullopt;
   view_changer_.scout(10 * kHeartbeat);
-  if (!stragglers_.is_due(*cost)) return std::nullopt;
+  if (!stragglers_.is_due(*cost)) {
+    lacking_a_spare_ = {};
+    return std::nullopt;
+  }
+  if (stragglers_.is_for_its_office()) return other_leader(*straggler, stragglers_.swap(*cost));
   const Change change{.drained = straggler,
                       .swap = stragglers_.swap(*cost),
                       .wants_faster = stragglers_.is_for_its_processor()};
-  return view_changer_.would_leave_it_whole(change) ? std::optional(change) : std::nullopt;
+  if (view_changer_.would_leave_it_whole(change)) return change;
+  if (lacking_a_spare_.held(context_.now, true) <= *context_.settings.slow_after)
+    return std::nullopt;
+  return other_leader(*straggler, stragglers_.swap(*cost));
+}
+
+std::optional<Change> RankMover::other_leader(const Member& straggler, Swap swap) const {
+  if (!has_ring(view_) || straggler.id != context_.self.id || domains_ < kDomains ||
+      !view_changer_.does_the_store_answer())
+    return std::nullopt;
+  swap.reason += ", so a deputy leads";
+  swap.is_of_the_lead = true;
+  return Change{.swap = std::move(swap)};
 }
 
 }  // namespace polder

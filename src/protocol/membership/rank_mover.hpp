@@ -1,5 +1,6 @@
 // Planned changes of view: ranks leave a machine that is draining, has too many, shares its
-// domain in a pod that lacks one, is needed as a keeper and cannot be one, or is slow.
+// domain in a pod that lacks one, is needed as a keeper and cannot be one, or is slow. Or a slow
+// leader of a ring gives up its office.
 #pragma once
 
 #include "protocol/leaders/pod_leader.hpp"
@@ -29,6 +30,7 @@ class RankMover {
   std::optional<Change> wider_seating();
   std::optional<Change> fitter_seating();
   std::optional<Change> faster_seating();
+  std::optional<Change> other_leader(const Member& straggler, Swap swap) const;
 
   const Context& context_;
   PodView view_;
@@ -38,6 +40,7 @@ class RankMover {
   ViewChanger& view_changer_;
   ConditionTimer widening_;
   ConditionTimer refitting_;
+  ConditionTimer lacking_a_spare_;
   DrainJudge drain_judge_;
   Stragglers stragglers_{context_, view_};
 };

@@ -25,6 +25,7 @@ class Stragglers {
   bool is_due(Duration move) const;
 
   bool is_for_its_processor() const { return is_for_its_processor_; }
+  bool is_for_its_office() const { return slowest_ && slowest_->is_for_its_office; }
 
   // For the next view, if the straggler goes now.
   Swap swap(Duration move) const;

@@ -10,7 +10,9 @@ void pass_on_offices(const PodView& view, MachineId proposer, Pod pod, PodView& 
   const auto put_first = [&](MachineId id) {
     std::ranges::stable_partition(line, [&](const Member& member) { return member.id == id; });
   };
-  if (!includes(next.seats, line.front().id)) {
+  if (next.swap.is_of_the_lead) {
+    std::ranges::rotate(line, line.begin() + 1);
+  } else if (!includes(next.seats, line.front().id)) {
     put_first(proposer);
   } else if (pod == Pod{0}) {
     put_first(next.seats.front().id);  // the root may have had to give up that seat

@@ -6,8 +6,8 @@
 
 namespace polder {
 
-// Officers stay while they have a seat. A lost leader's office goes to `proposer`, which is known
-// to live. The root's heir trades seats to have the first.
+// Officers stay while they have a seat, unless the swap is of the lead. A lost leader's office goes
+// to `proposer`, which is known to live. The root's heir trades seats to have the first.
 void pass_on_offices(const PodView& view, MachineId proposer, Pod pod, PodView& next);
 
 }  // namespace polder

@@ -185,11 +185,12 @@ struct Casualty {
   POLDER_FIELDS(symptom, place, times, witnesses)
 };
 
-// A slow machine that gave its seats to a spare.
+// A slow machine that gave its seats to a spare, or only the lead to a deputy.
 struct Swap {
-  std::uint32_t in_a_row = 0;  // how many have, each soon after the last
-  std::string reason;          // only in the view that the swap made
-  POLDER_FIELDS(in_a_row, reason)
+  std::uint32_t in_a_row = 0;   // how many have, each soon after the last
+  std::string reason;           // only in the view that the swap made
+  bool is_of_the_lead = false;  // likewise
+  POLDER_FIELDS(in_a_row, reason, is_of_the_lead)
 };
 
 // Who sits where in one pod. Each new view restarts the pod's workers from a save.

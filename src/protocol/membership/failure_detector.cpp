@@ -13,6 +13,9 @@ constexpr Duration kLapse = 4 * kHeartbeat;
 constexpr Duration kStartUpGrace = 10s;
 constexpr int kWakeTimesAtStartUp = 3;
 
+// A large job's hosts are busiest while all its workers start, and there is no work to lose yet.
+constexpr Duration kLeniencyAtStart = 2s;
+
 // A link counts as awake for two of these after a message.
 constexpr Duration kKeepAwake = 10s;
 
@@ -80,7 +83,7 @@ Duration FailureDetector::silence(const Member& member) const {
   Time due = since + ring_.slack(member.id);
   if (const auto tip = tips_.find(member.id); tip != tips_.end() && tip->second > since)
     due = std::clamp(tip->second + kHeartbeat - suspicious_silence(context_.settings), since, due);
-  return context_.now - due - reserve_;
+  return context_.now - due - reserve_ - leniency_;
 }
 
 bool FailureDetector::is_suspect(const Member& member) const {
@@ -102,7 +105,9 @@ bool FailureDetector::is_at_ease() const {
          });
 }
 
-std::vector<Member> FailureDetector::think() {
+std::vector<Member> FailureDetector::think(bool is_starting) {
+  const PodView& view = context_.roster->view(pod_);
+  leniency_ = is_starting && has_ring(view) && view.number == ViewNumber{} ? kLeniencyAtStart : 0s;
   keep_links_awake();
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
@@ -114,8 +119,8 @@ std::vector<Member> FailureDetector::think() {
   }
   // A ring's guardians notice one crash of several machines at different times. One view serves
   // all.
-  const bool are_more_to_come = has_ring(context_.roster->view(pod_)) && !convicted.empty() &&
-                                convicted.size() < cases_.size();
+  const bool are_more_to_come =
+      has_ring(view) && !convicted.empty() && convicted.size() < cases_.size();
   if (are_more_to_come && gathering_.held(context_.now, true) < kTrial) return {};
   if (convicted.empty()) gathering_ = {};
   return convicted;

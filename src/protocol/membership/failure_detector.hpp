@@ -17,8 +17,8 @@ class FailureDetector {
  public:
   FailureDetector(Context& context, Pod pod, const Ring& ring);
 
-  // The machines that should be evicted.
-  std::vector<Member> think();
+  // The machines that should be evicted. `is_starting` until all workers have begun their rounds.
+  std::vector<Member> think(bool is_starting = false);
   std::vector<Member> suspects() const;
   // Whether nobody's silence can become suspicious within a turn at ease.
   bool is_at_ease() const;
@@ -45,6 +45,7 @@ class FailureDetector {
   std::vector<Member> watched_;
   Time began_;
   Duration reserve_{};  // how long it leaves the leader to the deputies
+  Duration leniency_{};
   Throttle keeping_awake_;
   ConditionTimer gathering_;
   std::map<MachineId, Time> tips_;  // the first since each was last heard

@@ -12,8 +12,11 @@ class ProgressCheck : public Observer {
 
   void allow_more_time() { deadline_ = world_.clock.now() + kLongestStandstill; }
 
+  // The job rightly waits until a cut-off after it, and one that misses the halt for another.
+  void allow_for_a_stall(Time until) { excused_until_ = until + 2 * world_.settings.cut_off + 2s; }
+
   void require_progress() {
-    if (world_.clock.now() <= deadline_) return;
+    if (world_.clock.now() <= std::max(deadline_, excused_until_)) return;
     throw Violation(fmt::format("no progress, with {} agents left", world_.living().size()));
   }
 
@@ -45,6 +48,7 @@ class ProgressCheck : public Observer {
   std::map<Rank, std::uint64_t> furthest_;
   std::set<std::size_t> used_dead_disks_;
   Time deadline_;
+  Time excused_until_;
 };
 
 }  // namespace polder::sim

@@ -33,5 +33,9 @@ def test_a_resume_may_let_lines_stand_on_a_cause_log_that_only_a_spare_has():
     assert run(program("polder-sim"), "--seed", 700991, "--jobs", 1, "--favour", faults).status == 0
 
 
+def test_a_machine_that_misses_the_halt_after_a_stall_of_storage_ends_by_itself():
+    assert run(program("polder-sim"), "--seed", 7752, "--jobs", 1).status == 0
+
+
 def test_a_machine_may_leave_before_its_mates_have_entered_the_first_view():
     assert run(program("polder-sim"), "--seed", 9718, "--jobs", 1).status == 0

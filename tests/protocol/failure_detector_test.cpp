@@ -121,6 +121,39 @@ TEST_F(InALargeFleet, TheDeputiesAreInOtherRacksThanTheirLeader) {
   EXPECT_GT(time_of(1), 9s);
 }
 
+// m0 leads a pod of 64. All but m40 speak, and every witness agrees.
+Duration time_to_convict_in_a_ring(ViewNumber number, std::optional<Duration> tip,
+                                   bool is_starting) {
+  Context context({.shape = Shape::parse("64"), .machines = 64}, machine(0), Time{} + 1h, heap());
+  PodView view{.number = number};
+  for (int other = 0; other < 64; ++other) view.seats.push_back(machine(other));
+  context.roster.emplace(context.seating, std::vector{view});
+  const Ring ring(context, Pod{0});
+  FailureDetector detector(context, Pod{0}, ring);
+  const Time began = context.now;
+  for (; context.now - began < 1min; context.now += 10ms) {
+    for (int other = 1; other < 64; ++other) {
+      if (other != 40 || context.now == began)
+        context.post.accept({.from = machine(other), .to = context.self.id, .message = Pulse{}});
+    }
+    if (context.now - began == tip) detector.look_into({machine(40).id});
+    detector.confirm({machine(40).id});
+    if (!detector.think(is_starting).empty()) break;
+  }
+  return context.now - began;
+}
+
+TEST(InARing, ATipSparesTheLeaderTheWaitForAReportButNotTheLimit) {
+  EXPECT_EQ(time_to_convict_in_a_ring({}, std::nullopt, false), 540ms + 700ms);
+  EXPECT_EQ(time_to_convict_in_a_ring({}, 400ms, false), 800ms);
+  EXPECT_EQ(time_to_convict_in_a_ring({}, 10ms, false), 700ms);
+}
+
+TEST(InARing, OnlyTheFirstStartGetsLonger) {
+  EXPECT_EQ(time_to_convict_in_a_ring({}, 400ms, true), 2800ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(ViewNumber{1}, 400ms, true), 800ms);
+}
+
 // The machines that m1 calls on while it suspects its leader, and hears only `living`.
 std::set<int> witnesses_called(const std::vector<std::string>& racks, const std::set<int>& living,
                                Duration span) {

@@ -1,5 +1,7 @@
 #include "protocol/membership/failure_detector.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -112,7 +114,7 @@ std::vector<Member> FailureDetector::think(bool is_starting) {
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
     if (!is_suspect(member)) {
-      cases_.erase(member.id);
+      acquit(member);
     } else if (convicts(member)) {
       convicted.push_back(member);
     }
@@ -135,6 +137,7 @@ std::vector<Member> FailureDetector::suspects() const {
 
 bool FailureDetector::convicts(const Member& suspect) {
   Case& trial = cases_[suspect.id];
+  trial.heard = context_.post.last_heard(suspect.id);
   const std::vector<Member> asked = witnesses(context_, pod_, suspect);
   if (trial.probing.allows(context_.now, kHeartbeat)) {
     context_.post.ask(suspect, Pulse{});
@@ -143,6 +146,17 @@ bool FailureDetector::convicts(const Member& suspect) {
   const bool is_confirmed = trial.confirmed && context_.now - *trial.confirmed <= kLapse;
   return (is_confirmed || asked.empty()) &&
          (context_.post.is_gone(suspect.id) || silence(suspect) >= context_.settings.dead_after);
+}
+
+// In a large fleet, near misses tell how much room the limit has.
+void FailureDetector::acquit(const Member& member) {
+  const auto closed = cases_.extract(member.id);
+  if (!closed || !closed.mapped().heard || !has_ring(context_.roster->view(pod_))) return;
+  const std::int64_t silent_ms = (context_.now - *closed.mapped().heard) / 1ms;
+  context_.emit(effect::Note{"silence",
+                             fmt::format("{} was silent for {} ms", member.name, silent_ms),
+                             pod_,
+                             {{"silent_ms", silent_ms}}});
 }
 
 void FailureDetector::confirm(const AlsoSilent& word) {

@@ -30,6 +30,7 @@ class FailureDetector {
   struct Case {
     std::optional<Time> confirmed;  // by a witness, last
     Throttle probing;
+    std::optional<Time> heard;  // last, before it opened
   };
 
   Duration grace_for_first_word() const;
@@ -37,6 +38,7 @@ class FailureDetector {
   bool is_suspect(const Member& member) const;
   void keep_links_awake();
   bool convicts(const Member& suspect);
+  void acquit(const Member& member);
 
   Context& context_;
   Pod pod_;

@@ -70,13 +70,14 @@ A calm opening costs its agent two more small writes, with no sync, and no furth
 ## Wrong guesses
 
 - We took the size at the save for enough, until we read how split and closed boundaries let ranks pass a save. A test with `arrive` now puts a saved row behind a later one.
+- We refused every log without a note that had changed since the job began. A test showed that this hits an earlier job's log which a new host has just been given. The working directory's age now tells such a host.
 - We first meant to keep the spans in the notes. Every agent holds those in memory and rewrites them, so a long job would have paid for each row again and again.
 
 ## What remains
 
 All of this is from reading, and none was reproduced.
 
-- If the notes are deleted before the first job save, or a save of an earlier release does not list the log, its rows pass for an earlier job's and can come twice.
+- If the notes are deleted before the first job save, the log's rows pass for an earlier job's and can come twice. So they do if the rank's save does not list the log, and is of an earlier release or older than the working directory.
 - A rank that saves before any other has come to the log takes it for its own. If the notes are then deleted, and it is the first back, others' rows of that superstep move to the displaced copy.
 - A file counts as a shared log only if the notes or the joining rank show two writers. In a log of one rank, rows that outlive their notes pass for a stranger's.
 - Unrecorded rows are missed if they lie within a span that is not exact and whose own note has survived, or before a saved row that came late and before any recorded later one.

@@ -1,6 +1,8 @@
 // The part of WorkerChanges that finds a replay which cannot be shown to be exact, since changes go
 // unheard or notes are outdated. See journal/going-back.md.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include "agent/changes/drafts.hpp"
 #include "agent/changes/must_go_back.hpp"
@@ -10,6 +12,21 @@
 #include "protocol/identity.hpp"
 
 namespace polder::changes {
+namespace {
+
+// A working directory that is younger than the job is a new host's, which has got its files since.
+// A save of an earlier release does not say when the job began, so then nothing shows it.
+bool may_have_run_here(FileTime job_began) {
+  struct statx folder {};
+  if (job_began == FileTime()) return false;
+  if (::statx(AT_FDCWD, ".", 0, STATX_BTIME, &folder) < 0 || (folder.stx_mask & STATX_BTIME) == 0)
+    return true;
+  return std::chrono::seconds(folder.stx_btime.tv_sec) +
+             std::chrono::nanoseconds(folder.stx_btime.tv_nsec) <=
+         job_began.time_since_epoch();
+}
+
+}  // namespace
 
 void WorkerChanges::note_unheard_edits(const std::string& name) {
   context_.try_writing([&] { own_.keep_original(name); });
@@ -110,14 +127,13 @@ void WorkerChanges::sync_books() {
   context_.try_writing([&] { unsynced_books_.sync(context_.watch); });
 }
 
-// Before a resumed worker first adds to a file. A save of an earlier release does not say when the
-// job began, so there only its own word shows that the job has written the file.
+// Before a resumed worker first adds to a file.
 void WorkerChanges::require_rows_to_be_explained(const std::string& name, Kind kind) {
   if (run_number(context_.run.id) == 1 || !explained_logs_.insert(name).second) return;
   const SavedFile* const saved = own_.pending(name);
   const bool needs_notes = saved != nullptr
                                ? saved->is_shared && (saved->appends || kind == Kind::kAppend)
-                               : kind == Kind::kAppend && execution_.job_began != FileTime();
+                               : kind == Kind::kAppend && may_have_run_here(execution_.job_began);
   if (needs_notes && size_on_disk(name) > 0 && is_unknown(name)) refuse_log_of_unknown_length(name);
   const LogBook book = book_of(name);
   if (book.has_unexplained_bytes(saved))

@@ -65,6 +65,18 @@ Two judgements by shape remain. A courtyard is no pond, or a surge would refuse 
 
 The price is that `coast` is no longer exempt. Of 60 coasts of 64 to 1,100 cells, two more are refused, of 200 and 300 cells, where a patch closes a river that lies below the sea. Longer rain fills ponds behind the patches of larger ones too.
 
+That bound on the rain was far too loose, since it took all higher ground, also beyond a ridge. We ran the land around each refused place of `coast` with its rain. Of 16, two held over 10,000 m³ and 13 under 1,000.
+A flood from the pond outwards now gives each cell the one to which it drains, and a hollow keeps what fills it to its sill. The rest runs down those ways by Manning's law, half as fast again, with all rain there from the start.
+
+| refused | all higher ground | what drains there | and falls in time | and runs there in time |
+|---|---|---|---|---|
+| 12 coasts of 600 cells, 3,600 s | 5 | 2 | 2 | 2 |
+| 12 of 2,048 cells, 3,600 s | 8 | 5 | 5 | 4 |
+| 6 of 6,400 cells, 1,800 s | 3 | 2 | 2 | 1 |
+
+For the last column we checked only those that the one before refuses. Routing changed nothing while each cell got the land's deepest rain, which was twice its mean. Each now gets its own.
+The six at 3,600 s hold 5,000 to 205,000 m³ in those runs, 0.4 to 2.6 m deep. The one that now passes held 10,004 m³ with its shallow fringe, at a threshold of 10,000. At 1,800 s the ponds that we ran held under 700 m³, so that refusal is likely still needless.
+
 Adding up the rain of a whole catchment took 10 s on Merewether's 1 m cells with a coast of NODATA. The catchment now doubles until it brings enough.
 
 ## Cost

@@ -1,9 +1,11 @@
 #include "input/gap_water.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "core/outlets.hpp"
+#include "input/catchment.hpp"
 #include "input/gap_shapes.hpp"
 #include "input/ground_search.hpp"
 #include "input/watercourse.hpp"
@@ -18,34 +20,6 @@ constexpr double kLiveSurge = 3;    // m, that a later version of a live file ma
 constexpr double kLiveRain = 0.3;   // m, likewise
 constexpr Index kWidestCatchment = 256;    // cells from the pond. A wider one fills any pond
 constexpr std::size_t kRainSamples = 256;  // of a grid, in a catchment
-
-struct Catchment {
-  std::vector<Spot> cells;
-  Window bounds;
-  bool goes_on = false;
-};
-
-// The ground within so many steps of the pond, but for that which is lower than its floor.
-Catchment catchment_of(HeightMap& map, const GapPond& pond, Index steps) {
-  Catchment land{pond.cells, {}};
-  for (const Spot& at : pond.cells) land.bounds = land.bounds | at.cell();
-  Marks marks(pond.cells[0], std::max(land.bounds.rows(), land.bounds.columns()) + steps);
-  for (const Spot& at : pond.cells) marks.add(at);
-  std::size_t next = 0;
-  for (Index step = 0; step < steps; ++step) {
-    for (const std::size_t end = land.cells.size(); next < end; ++next) {
-      for (const Spot& way : kSides) {
-        const Spot at = land.cells[next] + way;
-        if (!marks.lacks(at) || !map.is_ground(at) || map[at] < pond.floor) continue;
-        marks.add(at);
-        land.cells.push_back(at);
-        land.bounds = land.bounds | at.cell();
-      }
-    }
-  }
-  land.goes_on = next < land.cells.size();
-  return land;
-}
 
 }  // namespace
 
@@ -116,52 +90,69 @@ bool GapWater::gets_run_off(HeightMap& map, const GapPond& pond, double volume) 
   if (!has_rain && !problem_.initial_depth) return false;
   const Index reach =
       std::llround(kRunOffSpeed * (problem_.duration - problem_.start_time) / problem_.cell_size);
+  const double needed = volume / (problem_.cell_size * problem_.cell_size);
   // The ground nearby often brings enough.
   for (Index steps = kWidestCatchment / 16;; steps *= 2) {
     const Catchment land = catchment_of(map, pond, std::min(steps, reach));
-    if (run_off_from(land.cells, land.bounds) >= volume) return true;
+    const std::size_t stride = land.cells.size() / kRainSamples + 1;
+    std::vector<Spot> samples;
+    for (std::size_t at = 0; at < land.cells.size(); at += stride)
+      samples.push_back(land.cells[at]);
+    const std::vector<double> some = depths_on(samples, land.bounds, pond);
+    if (std::reduce(some.begin(), some.end()) * static_cast<double>(stride) >= needed) {
+      const Slopes slopes(map, pond, land);
+      if (slopes.bring(depths_on(slopes.cells(), land.bounds, pond), needed, problem_)) return true;
+    }
     if (!land.goes_on || steps >= reach) return false;
     if (steps == kWidestCatchment) return has_rain;
   }
 }
 
-double GapWater::run_off_from(const std::vector<Spot>& cells, const Window& bounds) const {
-  double depths = has_live_grids_ ? kLiveRain * static_cast<double>(cells.size()) : 0;
-  for (const RainGrid& rain : problem_.rain_grids) depths += depth_from(rain, cells);
+std::vector<double> GapWater::depths_on(const std::vector<Spot>& cells, const Window& bounds,
+                                        const GapPond& pond) const {
+  std::vector<double> depths(cells.size(), has_live_grids_ ? kLiveRain : 0);
+  for (const RainGrid& rain : problem_.rain_grids) add_rain(rain, cells, pond, depths);
   for (const Rain& rain : problem_.rains) {
     if ((rain.cells & bounds).empty()) continue;
-    const auto is_under = [&](const Spot& at) { return rain.cells.contains(at.row, at.column); };
-    if (const auto count = std::ranges::count_if(cells, is_under))
-      depths += static_cast<double>(count) * total_of(rain.rate, kLiveRain);
+    const double depth = total_of(rain.rate, kLiveRain);
+    for (std::size_t at = 0; at < cells.size(); ++at)
+      depths[at] += rain.cells.contains(cells[at].row, cells[at].column) ? depth : 0;
   }
   if (problem_.initial_depth) {
     const std::vector<float> values = values_of(problem_.initial_depth, bounds);
     const Plane<const float> depth{values.data(), bounds};
-    for (const Spot& at : cells) depths += *depth.at(at.row, at.column);
-  }
-  return depths * problem_.cell_size * problem_.cell_size;
-}
-
-// Summed over those cells.
-double GapWater::depth_from(const RainGrid& rain, const std::vector<Spot>& cells) const {
-  const std::size_t stride = cells.size() / kRainSamples + 1;
-  std::map<Pixel, double> shares;
-  for (std::size_t at = 0; at < cells.size(); at += stride) {
-    if (const auto [row, column] = cells[at]; rain.cells.contains(row, column))
-      shares[rain.pixel_over(row, column)] += static_cast<double>(stride);
-  }
-  std::vector<PixelRun> pixels;
-  for (const auto& [pixel, share] : shares) pixels.push_back({pixel, 1});
-  double depths = 0;
-  for (std::size_t period = 0; period + 1 < rain.times.size() && !pixels.empty(); ++period) {
-    const double seconds = std::min(rain.times[period + 1], problem_.duration) -
-                           std::max(rain.times[period], problem_.start_time);
-    if (seconds <= 0) continue;
-    const std::vector<double> rates = rain.rates(period, pixels);
-    for (std::size_t at = 0; const auto& [pixel, share] : shares)
-      depths += rates[at++] * seconds * share;
+    for (std::size_t at = 0; at < cells.size(); ++at)
+      depths[at] += *depth.at(cells[at].row, cells[at].column);
   }
   return depths;
+}
+
+// Late rain that falls far from the pond does not get there in time.
+void GapWater::add_rain(const RainGrid& rain, const std::vector<Spot>& cells, const GapPond& pond,
+                        std::span<double> depths) const {
+  Window water;
+  for (const Spot& at : pond.cells) water = water | at.cell();
+  std::map<Pixel, std::vector<std::pair<std::size_t, double>>> under;  // cells and their last times
+  for (std::size_t at = 0; at < cells.size(); ++at) {
+    const auto [row, column] = cells[at];
+    if (!rain.cells.contains(row, column)) continue;
+    const Spot way = cells[at] - Spot{std::clamp(row, water.top, water.bottom - 1),
+                                      std::clamp(column, water.left, water.right - 1)};
+    const double delay = std::sqrt(way.dot(way)) * problem_.cell_size / kRunOffSpeed;
+    under[rain.pixel_over(row, column)].emplace_back(at, problem_.duration - delay);
+  }
+  std::vector<PixelRun> pixels;
+  for (const auto& [pixel, some] : under) pixels.push_back({pixel, 1});
+  for (std::size_t period = 0; period + 1 < rain.times.size() && !pixels.empty(); ++period) {
+    const double from = std::max(rain.times[period], problem_.start_time);
+    if (std::min(rain.times[period + 1], problem_.duration) <= from) continue;
+    const std::vector<double> rates = rain.rates(period, pixels);
+    for (auto rate = rates.begin(); const auto& [pixel, some] : under) {
+      for (const auto& [at, until] : some)
+        depths[at] += *rate * std::max(std::min(rain.times[period + 1], until) - from, 0.0);
+      ++rate;
+    }
+  }
 }
 
 }  // namespace flood

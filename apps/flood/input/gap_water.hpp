@@ -31,8 +31,10 @@ class GapWater {
   bool is_drained(const GapPond& pond) const;
   double from_inflows(const GapPond& pond) const;
   bool gets_run_off(HeightMap& map, const GapPond& pond, double volume) const;
-  double run_off_from(const std::vector<Spot>& cells, const Window& bounds) const;
-  double depth_from(const RainGrid& rain, const std::vector<Spot>& cells) const;
+  std::vector<double> depths_on(const std::vector<Spot>& cells, const Window& bounds,
+                                const GapPond& pond) const;
+  void add_rain(const RainGrid& rain, const std::vector<Spot>& cells, const GapPond& pond,
+                std::span<double> depths) const;
 
   struct River {
     Spot source;

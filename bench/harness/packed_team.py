@@ -41,6 +41,7 @@ class PackedTeam(PolderTeam):
         self._numbers = range(run.machines + run.spares)
         self._agents: dict[int, Machine] = {}
         self._disks: list[Path] = []
+        self._seated_groups: set[int] = set()
 
     async def start(self) -> None:
         for number in self._numbers[self.site.index :: len(self.site.hosts)]:
@@ -77,7 +78,13 @@ class PackedTeam(PolderTeam):
             *self.run.launch.split(),
         ]
         command = [self._polder, "run", *options, "--", *self.program()]
-        return Machine(await self.spawn(f"m{number}", command), disk, number % self.run.pods)
+        group = await self.spawn(f"m{number}", command)
+        if not is_spare:
+            self._seated_groups.add(group)
+        return Machine(group, disk, number % self.run.pods)
+
+    def _began_in_a_seat(self, group: int) -> bool:
+        return group in self._seated_groups
 
     def _note_moment(self, name: str, at_s: float | None = None) -> None:
         self.record.moments.setdefault(name, []).append(self.now_s() if at_s is None else at_s)

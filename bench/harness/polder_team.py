@@ -81,7 +81,7 @@ class PolderTeam(Team):
             self._titles = row[1].split()
         elif row := STENCIL_ROW.match(line):
             figures = dict(zip(self._titles, row[1].split()))
-        if self._holders and self._lives == 1:  # a spare's time would say nothing
+        if self._began_in_a_seat(group):  # a spare's time would say nothing
             for name, figure in figures.items():
                 self.record.summary.setdefault(name, []).append(float(figure))
         super().hear(group, line)
@@ -91,6 +91,9 @@ class PolderTeam(Team):
             self._watching.cancel()
         await super().stop()
         self._keep_events()
+
+    def _began_in_a_seat(self, group: int) -> bool:
+        return bool(self._holders) and self._lives == 1
 
     def _job_options(self) -> list[str]:
         options = [f"--shape={self.run.shape}", f"--dir={self._directory}", "--page=off"]

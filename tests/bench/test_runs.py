@@ -169,6 +169,7 @@ def test_several_agents_share_a_machine(tmp_path):
     play_on_seven_machines(tmp_path, lambda _: tmp_path / "data", packed)
     report = (tmp_path / "out" / "6" / "report.txt").read_text()
     assert "launched: 9 from" in report and "plan: 1 from" in report
+    assert "% of a machine's time" in report
 
 
 def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):

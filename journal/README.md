@@ -74,6 +74,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Envoys: how a fleet reaches the control store](envoys.md)
 - [What a start costs the keepers](keepers-work.md)
 - [A storm of leaders, and the ring that ends it](storm-of-leaders.md)
+- [The ring and the offices, on real machines](ring-on-real-machines.md)
 - [Losing keepers, and who can take their place](losing-keepers.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)

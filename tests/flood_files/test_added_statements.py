@@ -27,7 +27,8 @@ IDLE = {
 def test_a_resume_refuses_each_statement_that_changes_values(tmp_path, start_job, live):
     keys = f'duration = {ENDLESS}\ninfiltration = {{file = "soil.tif"}}'
     path = scenario(tmp_path, "out", keys, f'{{file = "rain.nc", live = {live}}}')
-    text = path.read_text().replace('"tide.csv"', f'{{file = "tide.csv", live = {live}}}')
+    text = path.read_text().replace('"dem.tif"', '{file = "dem.tif"}')
+    text = text.replace('"tide.csv"', f'{{file = "tide.csv", live = {live}}}')
     path.write_text(text)
     (tmp_path / "soil.tif").write_bytes((tmp_path / "dem.tif").read_bytes())
     (tmp_path / "tide.csv").write_text(f"0,0.5\n{ENDLESS},0.5\n")

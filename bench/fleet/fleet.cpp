@@ -24,18 +24,23 @@ class Fleet {
     const Cuts equal = Cuts::equal(grid_, teams_);
     for (const int rank : teams_.captains()) {
       members_.push_back({Machine(world_, static_cast<int>(members_.size())),
-                          PlannerTree(grid_, teams_, equal, rank, schedule_.stride)});
+                          Planners(grid_, teams_, rank, schedule_.stride, equal)});
     }
+    // Only whether the rules have these counts.
+    if (!options.is_wet) rules_.rests = [](const auto&) { return false; };
+    if (world_.knows_cost()) rules_.cost = [](const auto&) { return 1.0; };
+    if (options.reviews) rules_.review = [](auto, auto) { return true; };
     plan_crashes();
   }
 
   void run() {
     const Index together = options_.reviews ? options_.steps : options_.period;
     Opening opening = options_.is_wet ? Opening::kBySpeed : Opening::kByWorkAndSpeed;
-    for (Index taken = 0; taken < options_.steps; taken += together, opening = Opening::kNone) {
+    for (Index taken = 0; taken < options_.steps; taken += together) {
       advance(taken, {std::min(together, options_.steps - taken), opening, options_.reach,
                       options_.reviews ? options_.period : 0});
       if (!options_.reviews) review({});
+      opening = rules_.cost ? Opening::kByWork : Opening::kNone;
     }
   }
 
@@ -49,18 +54,19 @@ class Fleet {
       possible += member.machine.core().work_between(0, end);
     }
     return fmt::format(
-        "{:.1f} s, {:.1f}% useful, {} crashes with outages of {:.1f} s, {:.2f} grids moved", end,
-        100 * sum.useful / possible, sum.crashes, sum.outage / std::max(sum.crashes, 1),
-        sum.moved / static_cast<double>(grid_.bounds.size()));
+        "{:.1f} s, {:.1f}% useful, {} crashes with outages of {:.1f} s, {:.2f} grids moved, {} "
+        "re-cuts",
+        end, 100 * sum.useful / possible, sum.crashes, sum.outage / std::max(sum.crashes, 1),
+        sum.moved / static_cast<double>(grid_.bounds.size()), recuts_);
   }
 
  private:
   struct Member {
     Machine machine;
-    PlannerTree planners;
+    Planners planners;
     LoadReport report;
     Itinerary itinerary;  // these three of the leg under way
-    PlannerTree::Post post;
+    Planners::Post post;
     double sent_at = 0;
 
     const Box3& box() const { return planners.itinerary().own.box; }
@@ -79,50 +85,67 @@ class Fleet {
   void advance(Index taken, const AdvanceCall& call) {
     const Course course = schedule_.course(call);
     for (Index superstep = 0; superstep < course.supersteps; ++superstep) {
-      const Outlook outlook = outlook_from(course, superstep, call.reach, true, teams_.count());
+      const Outlook outlook =
+          outlook_from(schedule_, course, superstep, call.reach, rules_, calendar_);
+      std::vector<Leg> legs = course.legs_of(superstep);
+      world_.land.go_to(taken + legs.front().first);
+      look();
       if (course.is_review(superstep)) {
         review(outlook.later_legs);
+        if (outlook.ends_with_census) take_census();
         continue;
       }
-      std::vector<Leg> legs = course.legs_of(superstep);
-      const std::size_t count = legs.size();
+      const std::vector<Leg> own = legs;
       legs.insert(legs.end(), outlook.later_legs.begin(), outlook.later_legs.end());
-      world_.land.go_to(taken + legs.front().first);
-      for (std::size_t at = 0; at < count; ++at) {
-        if (legs[at].first == legs.front().first) look();
-        take_leg(std::span(legs).subspan(at), std::span(outlook.prospects).subspan(at));
+      for (std::size_t at = 0; at < own.size(); ++at) {
+        const bool jumps = members_.front().planners.jumps();
+        const bool takes_census =
+            has_census(own, at) || (outlook.ends_with_census && at + 1 == own.size());
+        take_leg(std::span(legs).subspan(at, jumps ? 1 : std::dynamic_extent),
+                 std::span(outlook.prospects).subspan(at), takes_census);
+        calendar_.count_steps(own[at].steps);
+        if (takes_census) take_census();
+        if (jumps || own[at].steps == 0) look();
       }
-      end_superstep(taken + legs[count - 1].end());
+      if (own.back().end() == 0) calendar_ = {};
+      end_superstep(taken + own.back().end());
     }
   }
 
   void look() {
-    constexpr Index kAcross = 8;
     for (Member& member : members_) {
-      const Box3& box = member.report.box = member.box();
-      for (Index at = 0; std::uint8_t & activity : member.report.activity) {
-        Box3 part = box;
-        for (const auto& [axis, place] : {std::pair(1, at % kAcross), {2, at / kAcross}}) {
-          part.begin[axis] = box.begin[axis] + box.extent(axis) * place / kAcross;
-          part.end[axis] = box.begin[axis] + box.extent(axis) * (place + 1) / kAcross;
-        }
-        const double share =
-            part.empty() ? 1 : world_.land.moving_in(part) / static_cast<double>(part.size());
-        activity = static_cast<std::uint8_t>(std::lround(255 * share));
-        ++at;
-      }
+      member.report.box = member.planners.jumps() ? Box3{} : member.box();
+      member.report.activity = activity_by(grid_, member.box(), [&](const Box3& part) {
+        return world_.known_work_in(part) / static_cast<double>(part.size());
+      });
+    }
+  }
+
+  void take_census() {
+    calendar_.count_census();
+    std::vector<Account> accounts;
+    for (const Member& member : members_) accounts.push_back({member.report, member.box()});
+    const std::optional<Recut> recut = recut_by(grid_, teams_, accounts, Need::kIfItPays);
+    if (!recut) return;
+    ++recuts_;
+    for (Member& member : members_) {
+      const int rank = member.planners.itinerary().own.rank;
+      member.planners = {grid_, teams_, rank, schedule_.stride, recut->cuts, recut->from};
+      member.machine.drop_bank();
     }
   }
 
   // The first of the `legs`.
-  void take_leg(std::span<const Leg> legs, std::span<const Prospect> prospects) {
+  void take_leg(std::span<const Leg> legs, std::span<const Prospect> prospects,
+                bool is_collective) {
     const Index steps = legs.front().steps;
+    double last = 0;
     for (Member& member : members_) {
       member.itinerary = member.planners.itinerary();
       member.machine.step_rim(member.itinerary.own, steps);
       member.report.pace = member.machine.pace();
       member.post = member.planners.write(member.report, prospects);
-      member.sent_at = member.machine.now();
+      last = std::max(last, member.sent_at = member.machine.now());
     }
     for (Member& member : members_) {
       const Move& own = member.itinerary.own;
@@ -135,7 +158,7 @@ class Fleet {
         if (!overlap(other.box, world_.grid.origin_of(own.next, steps)).empty())
           sources.insert(other.rank);
       }
-      double until = 0;
+      double until = is_collective ? last + options_.collective : 0;
       for (const int source : sources) until = std::max(until, member_of(source).sent_at);
       member.machine.run_ahead(until + options_.latency, own, steps, legs.subspan(1));
       member.machine.receive(own, steps);
@@ -195,7 +218,10 @@ class Fleet {
       grid_, teams_,
       {.cell_time = std::chrono::nanoseconds(4), .exchange_every = options_.exchange_every});
   World world_{options_, grid_.with_reach(options_.reach), schedule_.stride};
+  polder::core::RawRules rules_;
+  CensusCalendar calendar_;
   std::deque<Member> members_;
+  int recuts_ = 0;
   double last_end_ = 0;  // of a superstep
   double last_line_ = 0;
 };

@@ -19,6 +19,12 @@ struct World {
   Index stride = 0;
   Land land{options};
   std::vector<double> lines{0};  // when each came to count
+
+  // As the library sees the land.
+  bool knows_cost() const { return options.gives_cost && !options.is_wet; }
+  double known_work_in(const Box3& box) const {
+    return knows_cost() ? land.work_in(box) : land.moving_in(box);
+  }
 };
 
 class Machine {

@@ -21,6 +21,7 @@ struct Options {
   Index reach = 9;
   Index period = 512;
   bool reviews = false;  // or else each period is an advance
+  bool gives_cost = true;
   std::optional<Index> exchange_every;
 
   bool is_wet = false;

@@ -28,4 +28,7 @@ struct HeldField {
   Access access = Access::kOpen;
 };
 
+// After a swap, lets the superstep start collectives again, which its next swap must then carry.
+void go_on_after_swap(Worker& worker, StepId step);
+
 }  // namespace polder::core

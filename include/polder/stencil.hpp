@@ -203,9 +203,9 @@ struct Rules {
 
   // After each `period` steps, and after the last, all workers meet in a superstep of the job.
   // `survey` starts its collectives. `review` reads their results, may set states and call keep(),
-  // and says alike on all workers whether the advance goes on. Machines run ahead meanwhile, so the
-  // next period may be prepared, and partly stepped, before the review. If the advance ends there,
-  // those steps are undone, and what was counted in them must be dropped.
+  // and says alike on all workers whether the advance goes on. Both may read the cells of own()
+  // until they return. Machines run ahead meanwhile, so the next period may be prepared, and partly
+  // stepped, before the review. If the advance ends there, those steps are undone: see `undo`.
   Index period = 0;
   std::function<void(const Step&, Index end)> survey;
   std::function<bool(const Step&, Index end)> review;
@@ -217,6 +217,20 @@ struct Rules {
   // It saves a pass over all resting cells (journal/stencil-task-graph.md). It is off because a
   // program may change its kernel. Turn it on where one advance goes on with the rules of the last.
   bool rest_lasts = false;
+
+  // How dear a moving cell of this small block is, from 0 to 64, where an ordinary one is 1. Only
+  // the cuts follow from it, and an advance that has it begins by fitting them. It is asked of a
+  // sample of blocks while no kernel runs. Their cells may be some steps ahead of the slice's.
+  std::function<double(const Slice<N>&)> cost;
+
+  // With `settle_before`. This worker's steps from `first` on have been undone, so what was counted
+  // in them must be dropped. If the advance goes on, they are prepared again. Without it, no
+  // machine runs ahead where the grid may be cut anew.
+  std::function<void(Index first)> undo;
+
+  // The first reviews come after these steps, and the periods count from the last of them. They
+  // ascend, and are at most 64.
+  std::vector<Index> reviews_at;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -345,6 +359,9 @@ class Stencil {
     raw.reach = rules.reach;
     raw.rest_reach = rules.rest_reach;
     raw.rest_lasts = rules.rest_lasts;
+    raw.cost = untyped(rules.cost);
+    raw.undo = rules.undo;
+    raw.reviews_at = rules.reviews_at;
     if (rules.prepare) {
       raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
         std::vector<Box<3>> stirred;

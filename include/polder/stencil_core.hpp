@@ -181,6 +181,9 @@ struct RawRules {
   std::function<bool(Iteration, Index end)> review;
   Index rest_reach = 0;
   bool rest_lasts = false;
+  std::function<double(const RawSlice&)> cost;
+  std::function<void(Index first)> undo;
+  std::vector<Index> reviews_at;
 };
 
 class Stencil {

@@ -1,6 +1,7 @@
 #include "stencil/boundary_copy.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "model/errors.hpp"
 
@@ -34,14 +35,16 @@ void BoundaryCopy::add(const Box3& box, Index steps_ahead) {
   }
 }
 
-void BoundaryCopy::put_back() const {
+void BoundaryCopy::show(bool is_shown) {
+  if (std::exchange(is_shown_, is_shown) == is_shown) return;
   for (const Piece& piece : pieces_) {
     const core::RawSlice slice = storage_.slice(piece.box);
     const std::size_t size = storage_.element_bytes(piece.field);
+    const std::size_t length = piece.box.extent(2) * size;
     for_each_row(piece.box, [&](const Point3& first) {
-      copy_if_different(memory_.data() + piece.start + ordinal_in(piece.box, first) * size,
-                        slice.now[piece.field] + slice.addressing.offset(first) * size,
-                        piece.box.extent(2) * size);
+      std::byte* const copy = memory_.data() + piece.start + ordinal_in(piece.box, first) * size;
+      std::byte* const row = slice.now[piece.field] + slice.addressing.offset(first) * size;
+      if (std::memcmp(copy, row, length) != 0) std::swap_ranges(copy, copy + length, row);
     });
   }
 }
@@ -49,12 +52,13 @@ void BoundaryCopy::put_back() const {
 void BoundaryCopy::clear() {
   pieces_.clear();
   used_bytes_ = 0;
+  is_shown_ = false;
 }
 
 void BoundaryCopy::patch(std::size_t field, const Box3& box, std::byte* cells) const {
   const std::size_t size = storage_.element_bytes(field);
   for (const Piece& piece : pieces_) {
-    if (piece.field != field) continue;
+    if (piece.field != field || is_shown_) continue;
     const Box3 common = overlap(piece.box, box);
     for_each_row(common, [&](const Point3& first) {
       std::memcpy(cells + ordinal_in(box, first) * size,

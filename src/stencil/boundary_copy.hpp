@@ -15,8 +15,11 @@ class BoundaryCopy {
 
   // Of every field and record, so many steps after the storage's present. Any thread may call it.
   void add(const Box3& box, Index steps_ahead);
-  void put_back() const;  // as the storage's present
-  void clear();           // keeps the memory, since fresh pages are dear
+  void clear();  // keeps the memory, since fresh pages are dear
+
+  // While it is shown, its cells are the storage's present, and it holds those that were there. No
+  // kernel may run.
+  void show(bool is_shown);
 
   // `cells` has the rows of `box` of that field, end to end. Overwrites those that it has.
   void patch(std::size_t field, const Box3& box, std::byte* cells) const;
@@ -33,6 +36,7 @@ class BoundaryCopy {
   std::mutex mutex_;
   Pages memory_;
   std::size_t used_bytes_ = 0;
+  bool is_shown_ = false;
 };
 
 }  // namespace polder::stencil

@@ -24,6 +24,22 @@ std::vector<Move> between_equal_areas(const Grid& grid, const Teams& before, con
 
 }  // namespace
 
+CellOwner::Stint CellOwner::Stint::only(std::size_t leg) const {
+  return {step,
+          rules,
+          grid,
+          legs.subspan(leg, 1),
+          prospects.subspan(leg),
+          {},
+          leg + 1 == legs.size() ? census : nullptr,
+          opens_steps};
+}
+
+CellOwner::Stint CellOwner::Stint::after(std::size_t leg) const {
+  return {step,       rules,  grid,       legs.subspan(leg + 1), prospects.subspan(leg + 1),
+          later_legs, census, opens_steps};
+}
+
 CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads,
                      Index stride, std::span<const core::FieldSpec> fields,
                      std::span<const core::NetworkSpec> networks)
@@ -39,7 +55,14 @@ CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams,
 
 void CellOwner::join(const Teams& teams) {
   if (!teams.is_captain(worker_.rank())) return;
-  itinerary_ = planners_.emplace(grid_, teams, worker_.rank(), stride_).itinerary();
+  itinerary_ = planners_.emplace(grid_, teams, worker_.rank(), stride_, Cuts::equal(grid_, teams))
+                   .itinerary();
+}
+
+void CellOwner::follow(const Recut& recut, const Teams& teams) {
+  POLDER_ASSERT(pyramids_.empty());
+  itinerary_ =
+      planners_.emplace(grid_, teams, worker_.rank(), stride_, recut.cuts, recut.from).itinerary();
 }
 
 // Cuts swing back, so a margin saves loading the same constants again and again. But it is not
@@ -68,8 +91,8 @@ core::RawSlice CellOwner::own() {
 void CellOwner::run(const Stint& stint, void (LegRunner::*work)()) {
   if (!watches_reach_ || stint.rules.has_checked_views) return (LegRunner(*this, stint).*work)();
   ReachWatch watch(stint.grid, storage_, stint.rules);
-  const Stint watched{stint.step, watch.rules(),   stint.grid,
-                      stint.legs, stint.prospects, stint.later_legs};
+  const Stint watched{stint.step,      watch.rules(),    stint.grid,   stint.legs,
+                      stint.prospects, stint.later_legs, stint.census, stint.opens_steps};
   (LegRunner(*this, watched).*work)();
   refuse_overreach(worker_, stint.grid, watch.overreach());
 }
@@ -78,25 +101,27 @@ void CellOwner::take(const Stint& stint) { run(stint, &LegRunner::run); }
 
 void CellOwner::wait_for_review(const Stint& stint) { run(stint, &LegRunner::wait_for_review); }
 
-void CellOwner::turn_back() {
-  boundary_copy_.put_back();
+void CellOwner::turn_back(const core::RawRules& rules, Index end) {
+  if (pyramids_.empty()) return;
+  boundary_copy_.show(true);
   boundary_copy_.clear();
   pyramids_.clear();
   sweeps_.drop_all();
   forget_rest();
+  if (rules.undo) rules.undo(end);
 }
 
 void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& after) {
   const std::vector<Move> moves = between_equal_areas(grid_, before, after);
   const Move own = *std::ranges::find(moves, worker_.rank(), &Move::rank);
   POLDER_ASSERT(stint.legs.size() == 1 && own.box == box());
-  planners_.reset();
+  drop_planners();
   itinerary_ = itinerary_among(grid_, stride_, own, moves);
   take(stint);
   join(after);
 }
 
-std::optional<PlannerTree::State> CellOwner::plans() const {
+std::optional<Planners::State> CellOwner::plans() const {
   return planners_ && storage_.is_laid_out() ? std::optional(planners_->state()) : std::nullopt;
 }
 
@@ -105,7 +130,7 @@ std::vector<Bytes> CellOwner::pack_cells(Packer& packer) {
   return std::move(packer.pack(storage_, 0, {&cells, 1}, threads_, &boundary_copy_).front());
 }
 
-void CellOwner::load(PlannerTree::State plans, Bytes cells, Bytes networks) {
+void CellOwner::load(Planners::State plans, Bytes cells, Bytes networks) {
   itinerary_ = plans.itinerary;
   planners_.value().restore(std::move(plans));
   lay_out();

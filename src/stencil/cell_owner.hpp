@@ -2,8 +2,9 @@
 #pragma once
 
 #include "model/environment.hpp"
+#include "stencil/census_taker.hpp"
 #include "stencil/packed_cells.hpp"
-#include "stencil/planner_tree.hpp"
+#include "stencil/planners.hpp"
 #include "stencil/run_ahead.hpp"
 #include "stencil/sweep_graph.hpp"
 
@@ -21,6 +22,12 @@ class CellOwner {
     std::span<const Leg> legs;
     std::span<const Prospect> prospects;  // of those legs, and of the kMostLegsAhead after them
     std::span<const Leg> later_legs;      // of the next superstep, if a team may run on into them
+    CensusTaker* census = nullptr;        // if one rides on the last leg
+    bool opens_steps = false;             // its legs have none, but fit the cuts to the first
+
+    // That leg by itself, and the legs after it.
+    Stint only(std::size_t leg) const;
+    Stint after(std::size_t leg) const;
   };
 
   // It starts with an equal share among the `teams`, or with nothing if it leads none of them.
@@ -37,23 +44,31 @@ class CellOwner {
   void forget_rest() { rest_map_.forget(); }
   void begin_advance(const core::RawRules& rules);
 
-  // With their exchanges. Cuts may jump only where no team can have run ahead.
+  // With their exchanges. A leg that jumps must be a stint by itself.
   void take(const Stint& stint);
+  bool will_jump() const { return planners_ && planners_->jumps(); }
 
   // Runs ahead through the boundary of a review.
   void wait_for_review(const Stint& stint);
-  // Undoes all steps beyond the last superstep's end.
-  void turn_back();
+  // While that is so, own() has the cells of the last superstep's end.
+  void show_boundary(bool is_shown) { boundary_copy_.show(is_shown); }
+  // Undoes all steps beyond the last stint, which ended with that step.
+  void turn_back(const core::RawRules& rules, Index end);
+
+  // After a turn back. The next leg jumps to those cuts.
+  void follow(const Recut& recut, const Teams& teams);
+  // The present leg is then the last, unless it follows a re-cut.
+  void drop_planners() { planners_.reset(); }
 
   // Takes one leg, from equal areas among `before` to equal areas among `after`.
   void hand_over(const Stint& stint, const Teams& before, const Teams& after);
 
   // Nothing until it has held cells.
-  std::optional<PlannerTree::State> plans() const;
+  std::optional<Planners::State> plans() const;
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> pack_cells(Packer& packer);
   std::string pack_networks() { return networks_.pack({grid_, 0, box(), box()}); }
-  void load(PlannerTree::State plans, core::Bytes cells, core::Bytes networks);
+  void load(Planners::State plans, core::Bytes cells, core::Bytes networks);
   std::uint64_t digest_of_sample(std::uint64_t seed) const;
 
  private:
@@ -67,9 +82,10 @@ class CellOwner {
   Grid grid_;
   Index stride_;
   Threads threads_;
-  std::optional<PlannerTree> planners_;  // none in a hand-over
-  Itinerary itinerary_;                  // of the present leg
+  std::optional<Planners> planners_;  // none in the last leg of their plans
+  Itinerary itinerary_;               // of the present leg
   PaceMeter meter_;
+  double mean_cost_ = 1;  // of the cells that move
   Networks networks_;
   FieldStorage storage_;
   RestMap rest_map_;

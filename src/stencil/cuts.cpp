@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "model/errors.hpp"
@@ -51,6 +52,12 @@ std::pair<Box3, Box3> halves(const Box3& box, const Cuts::Cut& cut) {
 
 }  // namespace
 
+double work_of(std::span<const Load> loads) {
+  double work = 0;
+  for (const Load& load : loads) work += load.weight * static_cast<double>(load.box.size());
+  return work;
+}
+
 Cuts::Cuts(const Grid& grid, const Teams& teams, std::span<const std::size_t> starts)
     : grid_(grid), parts_(starts.size() - 1) {
   state_.aims.resize(parts_, {grid.first_axis});
@@ -68,12 +75,30 @@ void Cuts::halve(const Teams& teams, std::span<const std::size_t> starts, std::s
   halve(teams, starts, middle, end);
 }
 
-Cuts Cuts::equal(const Grid& grid, const Teams& teams) {
+Cuts Cuts::of_each_team(const Grid& grid, const Teams& teams) {
   std::vector<std::size_t> starts(teams.count() + 1);
   std::iota(starts.begin(), starts.end(), 0);
-  Cuts cuts(grid, teams, starts);
+  return {grid, teams, starts};
+}
+
+Cuts Cuts::equal(const Grid& grid, const Teams& teams) {
+  Cuts cuts = of_each_team(grid, teams);
   cuts.aim(grid.bounds, {Load{grid.bounds}}, std::vector<double>(teams.count(), 1), Axes::kMayTurn);
-  cuts.state_.cuts = cuts.state_.aims;
+  cuts.jump();
+  return cuts;
+}
+
+// A cut beside an empty box stays unplaced.
+Cuts Cuts::between(const Grid& grid, const Teams& teams, std::vector<Box3> boxes) {
+  Cuts cuts = of_each_team(grid, teams);
+  for (const auto& [first, middle, end] : std::views::reverse(cuts.halvings_)) {
+    for (std::size_t axis = grid.first_axis; axis < 3 && !boxes[first].empty(); ++axis) {
+      if (boxes[first].end[axis] == boxes[middle].begin[axis])
+        cuts.state_.aims[middle] = {axis, boxes[middle].begin[axis]};
+    }
+    boxes[first] = hull(boxes[first], boxes[middle]);
+  }
+  cuts.jump();
   return cuts;
 }
 
@@ -95,18 +120,16 @@ void Cuts::aim(const Box3& whole, const std::vector<Load>& loads, std::span<cons
   }
 }
 
-void Cuts::jump(Index swing) {
-  state_.cuts = state_.aims;
-  for (Cut& cut : state_.cuts) cut.at += swing;
-}
-
-// A side at the grid's edge must stay there, as its team may have run ahead right up to it.
+// A side at the grid's edge must stay there, as its team may have run ahead right up to it. So no
+// other goes there.
 void Cuts::creep(Index swing, Index stride) {
   for (std::size_t part = 1; part < parts_; ++part) {
     const Cut& aim = state_.aims[part];
     Cut& cut = state_.cuts[part];
-    if (cut.at <= 0 || cut.at >= grid_.bounds.end[cut.axis]) continue;
-    cut.at = std::clamp(aim.at + swing, cut.at - stride, cut.at + stride);
+    const Index edge = grid_.bounds.end[cut.axis];
+    if (cut.at <= 0 || cut.at >= edge) continue;
+    cut.at = std::clamp(std::clamp<Index>(aim.at + swing, 1, edge - 1), cut.at - stride,
+                        cut.at + stride);
   }
 }
 
@@ -143,7 +166,8 @@ Cuts::Cut Cuts::place(const Box3& box, std::span<const Load> loads, double share
                       Axes axes) const {
   Profiles profiles;
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    profiles.at(axis) = work_before(box, axis, loads);
+    if (axes == Axes::kMayTurn || axis == old.axis)
+      profiles.at(axis) = work_before(box, axis, loads);
   }
   const std::size_t axis = axes == Axes::kStay ? old.axis : choose_axis(profiles, old);
   const std::vector<double>& work = profiles.at(axis);
@@ -151,11 +175,13 @@ Cuts::Cut Cuts::place(const Box3& box, std::span<const Load> loads, double share
   const auto error = [&](double before) { return std::abs(before - due); };
 
   const Index was = old.at - box.begin[axis];
-  if (axis == old.axis && was >= 0 && was < std::ssize(work) &&
+  if (axes == Axes::kStay && was >= 0 && was < std::ssize(work) &&
       error(work[was]) <= kTolerableError * std::min(due, work.back() - due)) {
     return old;
   }
-  return {axis, box.begin[axis] + (std::ranges::min_element(work, {}, error) - work.begin())};
+  auto best = std::lower_bound(work.begin(), work.end() - 1, due);
+  if (best != work.begin() && error(best[-1]) <= error(*best)) --best;
+  return {axis, box.begin[axis] + (best - work.begin())};
 }
 
 }  // namespace polder::stencil

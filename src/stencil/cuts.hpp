@@ -17,6 +17,8 @@ struct Load {
   double weight = 1;
 };
 
+double work_of(std::span<const Load> loads);
+
 class Cuts {
  public:
   struct Cut {
@@ -37,18 +39,20 @@ class Cuts {
   // `starts` has the first team of each part, and then the end. They come from Teams::middle.
   Cuts(const Grid& grid, const Teams& teams, std::span<const std::size_t> starts);
 
-  // The whole grid in equal areas, with each team as a part.
+  // With each team as a part: the whole grid in equal areas, or as the teams' `boxes` share it.
   static Cuts equal(const Grid& grid, const Teams& teams);
+  static Cuts between(const Grid& grid, const Teams& teams, std::vector<Box3> boxes);
 
   enum class Axes : bool { kStay, kMayTurn };
 
-  // Aims at work in proportion to each part's share, but leaves alone an aim that is nearly right.
+  // Aims at work in proportion to each part's share. If the axes stay, so does an aim that is
+  // nearly right.
   void aim(const Box3& whole, const std::vector<Load>& loads, std::span<const double> shares,
            Axes axes);
 
-  // These move each cut to `swing` beyond its aim: all the way, or by at most `stride`. Only
-  // the first can turn it.
-  void jump(Index swing);
+  // The first takes each cut to its aim. The second moves it toward `swing` beyond that, by at most
+  // `stride`, and cannot turn it.
+  void jump() { state_.cuts = state_.aims; }
   void creep(Index swing, Index stride);
 
   std::vector<Box3> boxes(const Box3& whole) const;  // by part. Some may be empty
@@ -66,6 +70,7 @@ class Cuts {
 
   using Profiles = std::array<std::vector<double>, 3>;  // of the work along each axis
 
+  static Cuts of_each_team(const Grid& grid, const Teams& teams);
   void halve(const Teams& teams, std::span<const std::size_t> starts, std::size_t first,
              std::size_t end);
   std::size_t choose_axis(const Profiles& profiles, const Cut& old) const;

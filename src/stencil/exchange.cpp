@@ -41,7 +41,7 @@ void Exchange::Dealings::add(int rank, const Passage& passage) {
 }
 
 void Exchange::send(core::Worker& worker, core::StepId step,
-                    std::span<const std::vector<Bytes>> packed, const PlannerTree::Post& post) {
+                    std::span<const std::vector<Bytes>> packed, const Planners::Post& post) {
   std::map<int, std::vector<Bytes>> parts;  // by rank
   for (const int rank : out_.ranks) parts[rank] = {Bytes{}};
   std::map<int, std::string> notes;
@@ -68,7 +68,7 @@ void Exchange::send(core::Worker& worker, core::StepId step,
 }
 
 std::vector<Bytes> Exchange::open(std::vector<core::Packet> packets,
-                                  std::optional<PlannerTree>& planners) const {
+                                  std::optional<Planners>& planners) const {
   packets.insert(std::ranges::lower_bound(packets, to_itself_.rank, {}, &core::Packet::rank),
                  to_itself_);
   std::vector<Bytes> forms;
@@ -76,7 +76,7 @@ std::vector<Bytes> Exchange::open(std::vector<core::Packet> packets,
   for (const auto& [rank, parts] : packets) {
     auto part = parts.begin();
     if (const Bytes notes = *part++; planners && !notes.empty()) {
-      planners->read(rank, decode<std::vector<PlannerTree::Note>>(chars_in(notes)));
+      planners->read(rank, decode<std::vector<Planners::Note>>(chars_in(notes)));
     }
     while (at < in_.ranks.size() && in_.ranks[at] == rank)
       networks_.unpack(in_.passages[at++], *part++);

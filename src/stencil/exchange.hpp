@@ -3,7 +3,7 @@
 #pragma once
 
 #include "stencil/packed_cells.hpp"
-#include "stencil/planner_tree.hpp"
+#include "stencil/planners.hpp"
 
 namespace polder::stencil {
 
@@ -20,11 +20,11 @@ class Exchange {
 
   // `packed` has the packed cells of each outgoing manifest, which must last until open().
   void send(core::Worker& worker, core::StepId step,
-            std::span<const std::vector<core::Bytes>> packed, const PlannerTree::Post& post);
+            std::span<const std::vector<core::Bytes>> packed, const Planners::Post& post);
 
   // Gives the networks their values, and any planners their notes. Returns the packed cells.
   std::vector<core::Bytes> open(std::vector<core::Packet> packets,
-                                std::optional<PlannerTree>& planners) const;
+                                std::optional<Planners>& planners) const;
 
  private:
   // In order of rank. Where the grid wraps, a team may deal with several images of another, or of

@@ -1,4 +1,4 @@
-// All that a team, or a planner, knows of who holds which cells in one leg.
+// All that a team knows of who holds which cells in one leg.
 #pragma once
 
 #include "model/ids.hpp"
@@ -6,7 +6,7 @@
 
 namespace polder::stencil {
 
-// The box with which the worker of that rank, or all teams of its planner, begin and end the leg.
+// The box with which the worker of that rank, or the group of its planner, begins and ends the leg.
 struct Move {
   int rank = 0;
   Box3 box;

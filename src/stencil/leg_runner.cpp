@@ -2,6 +2,7 @@
 
 #include "model/operations.hpp"
 #include "stencil/reach_check.hpp"
+#include "stencil/weighing.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -48,7 +49,7 @@ LegRunner::~LegRunner() {
   time_.book(effort_.stepping);
 }
 
-void LegRunner::run() {
+void LegRunner::get_ready() {
   owner_.hold(owner_.box());
   owner_.load_constants();
   if (stint_.rules.rests) {
@@ -57,9 +58,13 @@ void LegRunner::run() {
   } else {
     owner_.rest_map_.forget();
   }
+}
+
+void LegRunner::run() {
+  get_ready();
   for (std::size_t at = 0; at < stint_.legs.size(); ++at) {
     prepare_for(at);
-    take_leg(stint_.prospects.subspan(at));
+    take_leg(at);
   }
   finish_before(stint_.legs.back().end());
   threads_.pause();
@@ -69,6 +74,12 @@ void LegRunner::run() {
 // As in a leg of no steps, in which no cut moves.
 void LegRunner::wait_for_review() {
   pyramids_.push_front({.leg = stint_.legs.front(), .base = owner_.box()});
+  if (stint_.census != nullptr) {
+    get_ready();
+    report_work(moving_cells());
+    report_pace();
+    stint_.census->give(stint_.step, Account{report_, owner_.box()});
+  }
   owner_.worker_.begin_swap(stint_.step, {}, {});
   start_threads();
   start_running_ahead(owner_.box());
@@ -115,7 +126,9 @@ void LegRunner::prepare_from(std::size_t pyramid) {
   const Box3 cells = cells_within(rules.settle_before ? kMovesInMargin : std::ssize(pyramids_) - 1);
   std::vector<Box3> stirred;
   if (rules.prepare && !cells.empty()) {
-    stirred = rules.prepare(cells, pyramids_[pyramid].leg.first, pyramids_.back().leg.end());
+    // Only rules that can be prepared again may be asked what the first step will stir.
+    const Index end = stint_.opens_steps && rules.settle_before ? 1 : pyramids_.back().leg.end();
+    stirred = rules.prepare(cells, pyramids_[pyramid].leg.first, end);
   }
   std::ranges::copy(owner_.networks_.cells_with_nodes(cells), std::back_inserter(stirred));
   for (; pyramid < pyramids_.size(); ++pyramid) {
@@ -128,13 +141,16 @@ void LegRunner::prepare_from(std::size_t pyramid) {
 }
 
 // A save's footprint must end before any cell changes, by an observation or else by the swap.
-void LegRunner::take_leg(std::span<const Prospect> prospects) {
+void LegRunner::take_leg(std::size_t number) {
+  const std::span prospects = stint_.prospects.subspan(number);
   const Move own = owner_.itinerary_.own;
   const Zones zones(stint_.grid, leg().steps);
   Exchange exchange(zones, steps_ahead(), owner_.itinerary_, owner_.networks_);
-  std::optional<PlannerTree::Post> post;
+  std::optional<Planners::Post> post;
   if (steps_ahead() == 0) {
-    look_at_start();
+    const FirstActiveSteps moving = moving_cells();
+    check_reach(moving);
+    report_work(moving);
     post = write_post(prospects);
     owner_.boundary_copy_.clear();
   }
@@ -145,7 +161,10 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   add(0, Part::kRim, rim, done);
   if (has_peers() && !works_alone_) add(0, Part::kCore, core, done);
   finish_before(leg().first);
-  send(zones, exchange, post ? *post : write_post(prospects));
+  if (!post) post = write_post(prospects);
+  if (stint_.census != nullptr && number + 1 == stint_.legs.size())
+    stint_.census->give(stint_.step, Account{report_, own.next});
+  send(zones, exchange, *post);
   if (!has_peers() || works_alone_) add(0, Part::kCore, core, done);
 
   hold_next_box();
@@ -156,35 +175,49 @@ void LegRunner::take_leg(std::span<const Prospect> prospects) {
   end_leg();
 }
 
-// All cells are of one step here, but for those under the pyramids of running ahead. Where cells
-// rest follows from when they were looked at, which a replay does not repeat.
-void LegRunner::look_at_start() {
-  const Grid& grid = stint_.grid;
+FirstActiveSteps LegRunner::moving_cells() {
+  if (!stint_.rules.rests) return FirstActiveSteps(stint_.grid);
+  if (stint_.opens_steps) owner_.rest_map_.stir({0, 1}, pyramids_.front().stirred);
+  return owner_.rest_map_.at(leg().first)
+      .spread(owner_.setting_.grid_of_rest(), owner_.box(),
+              std::clamp<Index>(leg().steps, 1, grain().steps));
+}
+
+// All cells are of one step here, but for those under the pyramids of running ahead.
+void LegRunner::check_reach(const FirstActiveSteps& moving) {
+  const std::vector<Box3> flat = difference({&owner_.box(), 1}, {&pyramids_.front().base, 1});
+  if (leg().steps == 0 || stint_.rules.has_checked_views || flat.empty()) return;
+  refuse_overreach(
+      owner_.worker_, stint_.grid,
+      find_overreach(stint_.grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size), moving,
+                     stint_.rules, leg().first));
+}
+
+// Where cells rest follows from when they were looked at, which a replay does not repeat. A box
+// that is about to jump would tell of ground that the team leaves.
+void LegRunner::report_work(const FirstActiveSteps& moving) {
+  if (!has_peers() || owner_.will_jump()) return;
   const core::RawRules& rules = stint_.rules;
-  const Box3& box = owner_.box();
-  const Index steps = std::min(leg().steps, grain().steps);
-  const FirstActiveSteps moving =
-      rules.rests ? owner_.rest_map_.at(leg().first)
-                        .spread(owner_.setting_.grid_of_rest(), box, std::max<Index>(steps, 1))
-                  : FirstActiveSteps(grid);
-  const std::vector<Box3> flat = difference({&box, 1}, {&pyramids_.front().base, 1});
-  if (steps > 0 && !rules.has_checked_views && !flat.empty()) {
-    refuse_overreach(owner_.worker_, grid,
-                     find_overreach(grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size),
-                                    moving, rules, leg().first));
-  }
-  if (!has_peers()) return;
-  const auto look = [&] { return activity_in(grid, box, moving); };
-  report_ = {box, rules.rests ? observe(owner_.worker_, stint_.step, look) : look()};
+  core::RawSlice cells = owner_.storage_.slice(owner_.box());
+  cells.step = leg().first;
+  const Weights weights = weigh(stint_.grid, cells, moving, rules);
+  owner_.mean_cost_ = weights.mean_cost;
+  const auto look = [&] { return weights.activity; };
+  report_ = {cells.box,
+             rules.rests || rules.cost ? observe(owner_.worker_, stint_.step, look) : look()};
 }
 
-PlannerTree::Post LegRunner::write_post(std::span<const Prospect> prospects) {
-  if (!has_peers()) return {};
+void LegRunner::report_pace() {
   report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
-  return owner_.planners_->write(report_, prospects);
 }
 
-void LegRunner::send(const Zones& zones, Exchange& exchange, const PlannerTree::Post& post) {
+Planners::Post LegRunner::write_post(std::span<const Prospect> prospects) {
+  if (!has_peers()) return {};
+  report_pace();
+  return owner_.planners_ ? owner_.planners_->write(report_, prospects) : Planners::Post{};
+}
+
+void LegRunner::send(const Zones& zones, Exchange& exchange, const Planners::Post& post) {
   std::vector<Box3> going;
   std::vector<Box3> unstepped;
   const std::vector<Box3> lowest_stair = zones.lowest_stair(owner_.box());
@@ -257,6 +290,7 @@ void LegRunner::finish_before(Index step) {
   const Index repeated = owner_.tally_.repeated.exchange(0);
   const Index passed = owner_.tally_.passed;
   lap_->stepped_cells = useful;
+  lap_->cost = owner_.mean_cost_;
   lap_->all_cells = passed - std::exchange(passed_before_lap_, passed) - repeated;
   lap_->busy = busy_time(effort_) - busy_time(before_lap_);
   lap_->idle = effort_.waiting - before_lap_.waiting;

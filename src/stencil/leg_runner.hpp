@@ -22,15 +22,19 @@ class LegRunner {
  private:
   enum class Part : std::uint8_t { kRim, kCore, kGaps };
 
+  void get_ready();
   void prepare_for(std::size_t leg);
   void add_pyramids(std::span<const Leg> legs);
   Box3 cells_within(Index moves) const;
   void prepare_from(std::size_t pyramid);
 
-  void take_leg(std::span<const Prospect> prospects);
-  void look_at_start();
-  PlannerTree::Post write_post(std::span<const Prospect> prospects);
-  void send(const Zones& zones, Exchange& exchange, const PlannerTree::Post& post);
+  void take_leg(std::size_t number);
+  FirstActiveSteps moving_cells();
+  void check_reach(const FirstActiveSteps& moving);
+  void report_work(const FirstActiveSteps& moving);
+  void report_pace();
+  Planners::Post write_post(std::span<const Prospect> prospects);
+  void send(const Zones& zones, Exchange& exchange, const Planners::Post& post);
   void hold_next_box();
   void receive(const Exchange& exchange, std::vector<core::Packet> packets);
   void end_leg();
@@ -46,7 +50,7 @@ class LegRunner {
   Grain grain() const { return grain_for(stint_.grid, owner_.box(), threads_.count(), unrest_); }
   const Leg& leg() const { return pyramids_.front().leg; }
   Index steps_ahead() const { return leg().first - owner_.setting_.present; }
-  bool has_peers() const { return owner_.planners_ && owner_.planners_->has_peers(); }
+  bool has_peers() const { return !owner_.planners_ || owner_.planners_->has_peers(); }
 
   CellOwner& owner_;
   CellOwner::Stint stint_;

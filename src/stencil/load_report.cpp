@@ -7,8 +7,8 @@
 namespace polder::stencil {
 namespace {
 
-constexpr Index kParts = std::tuple_size_v<Activity>;
-constexpr double kFull = std::numeric_limits<Activity::value_type>::max();
+constexpr Index kParts = std::tuple_size_v<decltype(Activity::parts)>;
+constexpr double kFull = std::numeric_limits<std::uint8_t>::max();
 
 // A cell at rest costs next to nothing, but this keeps a team's memory within reason.
 constexpr double kWeightAtRest = 1.0 / 32;
@@ -33,78 +33,59 @@ Box3 part_of(const Grid& grid, const Box3& box, Index number) {
   return part;
 }
 
-Activity activity_by(const Grid& grid, const Box3& box, auto moving_share) {
-  Activity activity{};
-  for (Index part = 0; part < kParts; ++part) {
-    const double share = moving_share(part_of(grid, box, part));
-    activity.at(part) = static_cast<std::uint8_t>(std::lround(share * kFull));
-  }
-  return activity;
-}
-
-// Each weighs the share of its cells that are stepped.
-std::vector<Load> moving_parts(const Grid& grid, std::span<const LoadReport> reports) {
-  std::vector<Load> parts;
-  for (const LoadReport& report : reports) {
-    const bool is_even = std::ranges::count(report.activity, report.activity[0]) == kParts;
-    for (Index part = 0; part < (is_even ? 1 : kParts); ++part) {
-      const Box3 box = is_even ? report.box : part_of(grid, report.box, part);
-      if (!box.empty()) parts.push_back({box, report.activity.at(part) / kFull});
-    }
-  }
-  return parts;
-}
-
-double mean_weight(std::span<const Load> loads, const Box3& box) {
-  double cells = 0;
-  double weight = 0;
-  for (const Load& load : loads) {
-    const auto common = static_cast<double>(overlap(load.box, box).size());
-    cells += common;
-    weight += common * load.weight;
-  }
-  return cells > 0 ? weight / cells : 1;
-}
-
 // Of the teams that could tell theirs.
 Pace mean_pace(std::span<const LoadReport> reports) {
   Pace sum;
   float teams = 0;
   for (const LoadReport& report : reports) {
-    if (report.pace.speed == 0) continue;
-    const auto count = static_cast<float>(report.teams);
-    teams += count;
-    sum = {sum.speed + count * report.pace.speed, sum.lead + count * report.pace.lead};
+    const auto& [speed, lead, lasting] = report.pace;
+    if (speed == 0) continue;
+    ++teams;
+    sum = {sum.speed + speed, sum.lead + lead, sum.lasting + lasting};
   }
-  return teams > 0 ? Pace{sum.speed / teams, sum.lead / teams} : Pace{};
+  return teams > 0 ? Pace{sum.speed / teams, sum.lead / teams, sum.lasting / teams} : Pace{};
 }
 
 }  // namespace
 
-Activity activity_in(const Grid& grid, const Box3& box, const FirstActiveSteps& first_steps) {
-  return activity_by(grid, box, [&](const Box3& part) { return first_steps.moving_share(part); });
+Activity activity_by(const Grid& grid, const Box3& box,
+                     const std::function<double(const Box3& part)>& work_of_a_cell) {
+  std::array<double, kParts> works{};
+  for (Index number = 0; number < kParts; ++number) {
+    const Box3 part = part_of(grid, box, number);
+    works.at(number) = part.empty() ? 1 : work_of_a_cell(part);
+  }
+  const double dearest = std::max(1.0, std::ranges::max(works));
+  Activity activity{.dearest = static_cast<float>(dearest)};
+  std::ranges::transform(works, activity.parts.begin(), [&](double work) {
+    return static_cast<std::uint8_t>(std::lround(work / dearest * kFull));
+  });
+  return activity;
 }
 
-LoadReport summary_of(const Grid& grid, std::span<const LoadReport> reports) {
-  LoadReport summary{.pace = mean_pace(reports), .teams = 0};
-  for (const LoadReport& report : reports) {
-    summary.box = hull(summary.box, report.box);
-    summary.teams += report.teams;
+std::vector<Load> loads_of(const Grid& grid, const LoadReport& report) {
+  const auto& [parts, dearest] = report.activity;
+  const bool is_even = std::ranges::count(parts, parts[0]) == kParts;
+  std::vector<Load> loads;
+  for (Index number = 0; number < (is_even ? 1 : kParts); ++number) {
+    const Box3 box = is_even ? report.box : part_of(grid, report.box, number);
+    const double work = parts.at(number) / kFull * dearest;
+    if (!box.empty()) loads.push_back({box, std::lerp(kWeightAtRest, 1.0, work)});
   }
-  const std::vector<Load> parts = moving_parts(grid, reports);
-  summary.activity =
-      activity_by(grid, summary.box, [&](const Box3& part) { return mean_weight(parts, part); });
-  return summary;
+  return loads;
 }
 
 std::vector<Load> loads_from(const Grid& grid, std::span<const LoadReport> reports,
                              const Box3& box) {
-  std::vector<Load> loads = moving_parts(grid, reports);
-  const double usual = mean_weight(loads, grid.bounds);
+  std::vector<Load> loads;
   std::vector<Box3> known;
-  for (const LoadReport& report : reports) known.push_back(report.box);
+  double cells = 0;
+  for (const LoadReport& report : reports) {
+    std::ranges::copy(loads_of(grid, report), std::back_inserter(loads));
+    cells += static_cast<double>(known.emplace_back(report.box).size());
+  }
+  const double usual = cells > 0 ? work_of(loads) / cells : 1;
   for (const Box3& unknown : difference({&box, 1}, known)) loads.push_back({unknown, usual});
-  for (Load& load : loads) load.weight = std::lerp(kWeightAtRest, 1.0, load.weight);
   return loads;
 }
 
@@ -112,12 +93,22 @@ std::vector<double> shares_from(std::span<const LoadReport> reports) {
   const Pace usual = mean_pace(reports);
   std::vector<double> shares;
   for (const LoadReport& report : reports) {
-    double share = report.teams;
-    if (const auto& [speed, lead] = report.pace; speed > 0) {
-      share *= std::clamp<double>(speed / usual.speed, kLeastSpeed, kMostSpeed);
-      share *= 1 + std::clamp(kGainForLead * (lead - usual.lead), -kMostGain, kMostGain);
+    double share = 1;
+    if (const Pace& pace = report.pace; pace.speed > 0) {
+      share *= std::clamp<double>(pace.speed / usual.speed, kLeastSpeed, kMostSpeed);
+      share *= 1 + std::clamp(kGainForLead * (pace.lead - usual.lead), -kMostGain, kMostGain);
     }
     shares.push_back(share);
+  }
+  return shares;
+}
+
+std::vector<double> lasting_shares_from(std::span<const LoadReport> reports) {
+  const double usual = mean_pace(reports).lasting;
+  std::vector<double> shares;
+  for (const LoadReport& report : reports) {
+    const double speed = report.pace.lasting;
+    shares.push_back(speed > 0 ? std::clamp(speed / usual, kLeastSpeed, kMostSpeed) : 1);
   }
   return shares;
 }
@@ -133,7 +124,7 @@ void PaceMeter::count(const Lap& lap) {
     return;
   }
   // A cell at rest counts as it does when the work is shared out, whatever it has really cost.
-  const double cells = std::lerp(stepped, all, kWeightAtRest);
+  const double cells = std::lerp(stepped * lap.cost, all, kWeightAtRest);
   for (Average* average : {&recent_, &lasting_}) {
     const double kept = std::exp(-lap.busy / average->memory);
     average->cells = average->cells * kept + cells;
@@ -147,7 +138,8 @@ void PaceMeter::count(const Lap& lap) {
   // A move costs bytes, so a team with a large box, and so much slack, follows its speed more
   // calmly.
   recent_.memory = std::min(kLongestRecent, leg_time * lap.legs_in_stride / 2);
-  pace_ = {static_cast<float>(speed), static_cast<float>(lead)};
+  pace_ = {static_cast<float>(speed), static_cast<float>(lead),
+           static_cast<float>(lasting_.speed())};
 }
 
 }  // namespace polder::stencil

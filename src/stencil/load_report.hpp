@@ -1,41 +1,46 @@
-// What a team, or a run of teams, tells its planner of its speed and its work.
+// What a team tells of its speed and its work.
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 #include "stencil/cuts.hpp"
-#include "stencil/first_active_steps.hpp"
 
 namespace polder::stencil {
 
-// How much of each part of a box is stepped, from 0 to 255.
-using Activity = std::array<std::uint8_t, 64>;
+// The work that a cell takes in each part of a box, beyond what it takes at rest.
+struct Activity {
+  std::array<std::uint8_t, 64> parts{};  // 255 stands for the next
+  float dearest = 1;                     // an ordinary cell that moves is 1
+  POLDER_FIELDS(parts, dearest)
+};
 
-Activity activity_in(const Grid& grid, const Box3& box, const FirstActiveSteps& first_steps);
+Activity activity_by(const Grid& grid, const Box3& box,
+                     const std::function<double(const Box3& part)>& work_of_a_cell);
 
 struct Pace {
-  float speed = 0;  // cells a second, or 0 if there were too few to tell
-  float lead = 0;   // how many legs ahead of the exchanges it is
-  POLDER_FIELDS(speed, lead)
+  float speed = 0;    // ordinary cells a second, or 0 if there were too few to tell
+  float lead = 0;     // how many legs ahead of the exchanges it is
+  float lasting = 0;  // its speed over a longer time
+  POLDER_FIELDS(speed, lead, lasting)
 };
 
 struct LoadReport {
   Box3 box;
-  Activity activity{};
-  Pace pace;  // the mean of its teams'
-  std::int32_t teams = 1;
-  POLDER_FIELDS(box.begin.at, box.end.at, activity, pace, teams)
+  Activity activity;
+  Pace pace;
+  POLDER_FIELDS(box.begin.at, box.end.at, activity, pace)
 };
 
-// The report of all those teams together.
-LoadReport summary_of(const Grid& grid, std::span<const LoadReport> reports);
+std::vector<Load> loads_of(const Grid& grid, const LoadReport& report);
 
 // The work in `box`. Where no report tells, it is as dense as their mean.
 std::vector<Load> loads_from(const Grid& grid, std::span<const LoadReport> reports,
                              const Box3& box);
 
-// The proportions in which the reporters are to have work.
+// The proportions in which the reporters are to have work: in the next legs, or for long.
 std::vector<double> shares_from(std::span<const LoadReport> reports);
+std::vector<double> lasting_shares_from(std::span<const LoadReport> reports);
 
 // A team's pace of late, all its overheads included. It is not saved: a report carries it as an
 // observed value.
@@ -47,6 +52,7 @@ class PaceMeter {
   struct Lap {
     Index stepped_cells = 0;
     Index all_cells = 0;  // with those at rest
+    double cost = 1;      // of a stepped one
     Index cells_in_leg = 0;
     double legs_in_stride = 1;
     Index cells_ahead = 0;  // times steps, of its pyramid, when the exchange came. Or behind

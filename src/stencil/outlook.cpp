@@ -3,50 +3,46 @@
 namespace polder::stencil {
 namespace {
 
-using Motion = Prospect::Motion;
+// Between two censuses, at most. Work that cannot drift needs one only for the machines' speeds.
+constexpr Index kSuperstepsOfDriftingWork = 8;
+constexpr Index kSuperstepsOfFixedWork = 32;
 
-// Now and then no team runs on, so that the cuts can jump.
-constexpr Index kSuperstepsBetweenJumps = 32;
-
-// In a jump, some team of a large fleet gets a whole new box, and all wait for as long as tens of
-// steps take. So the cuts only creep after a shorter advance than this.
-constexpr Index kStepsWorthAJump = 512;
+// All meet at a review anyway. So it takes a census that is far from due, and others wait for it.
+constexpr double kRipeAtReview = 0.25;
+constexpr double kRipeBetweenReviews = 2;
 
 Index next_with_legs(const Course& course, Index superstep) {
   return superstep + (superstep + 1 < course.supersteps && course.is_review(superstep + 1) ? 2 : 1);
 }
 
-bool runs_on(const Course& course, Index superstep) {
-  const Index next = next_with_legs(course, superstep);
-  return next < course.supersteps && course.legs_of(superstep).front().steps > 0 &&
-         superstep / kSuperstepsBetweenJumps == next / kSuperstepsBetweenJumps;
+bool can_undo(const core::RawRules& rules) { return rules.undo || !rules.settle_before; }
+
+// Of the next advance nothing is known.
+std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach) {
+  const std::size_t count = course.legs_of(superstep).size() + Planners::kMostLegsAhead;
+  std::vector<Prospect> prospects;
+  for (; superstep < course.supersteps && prospects.size() < count;
+       superstep = next_with_legs(course, superstep)) {
+    for (const Leg& leg : course.legs_of(superstep)) prospects.push_back({leg.steps * reach});
+  }
+  prospects.resize(count, Prospect(prospects.back()));
+  return prospects;
 }
 
-// A cut may jump only where nobody can have run ahead. Of the next advance it is only known that it
-// starts so, and it may start after any review.
-std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach,
-                                     bool may_run_on, std::size_t teams) {
-  const std::size_t count = course.legs_of(superstep).size() + PlannerTree::kMostLegsAhead;
-  std::vector<Prospect> prospects;
-  Motion motion = Motion::kCreep;
-  for (bool is_certain = true; superstep < course.supersteps && prospects.size() < count;) {
-    for (Index number = 0; const Leg& leg : course.legs_of(superstep)) {
-      // The root's first cuts would undo whatever lower planners had fitted before.
-      const bool fits = leg.steps == 0 && number++ >= PlannerTree::legs_to_act(teams);
-      prospects.push_back({fits ? Motion::kJump : motion, leg.steps * reach});
-      motion = Motion::kCreep;
-    }
-    if (is_certain && !(may_run_on && runs_on(course, superstep))) motion = Motion::kJump;
-    const Index next = next_with_legs(course, superstep);
-    is_certain = is_certain && next == superstep + 1;
-    superstep = next;
-  }
-  const Index travel = prospects.back().travel;
-  if (course.legs_of(course.supersteps - 1).back().end() < kStepsWorthAJump)
-    motion = Motion::kCreep;
-  prospects.push_back({motion, travel});
-  prospects.resize(count, {Motion::kCreep, travel});
-  return prospects;
+bool ends_with_census(const Schedule& schedule, const Course& course, Index superstep,
+                      const core::RawRules& rules, const CensusCalendar& calendar) {
+  const std::vector<Leg> legs = course.legs_of(superstep);
+  const Index steps = legs.back().end() - legs.front().first;
+  const double ripeness = calendar.ripeness(
+      {schedule.superstep_steps,
+       rules.rests || rules.cost ? kSuperstepsOfDriftingWork : kSuperstepsOfFixedWork},
+      steps);
+  const bool is_last = superstep + 1 == course.supersteps;
+  if (is_last && rules.cost) return false;  // the next advance will open with one
+  if (course.is_review(superstep)) return can_undo(rules) && ripeness >= kRipeAtReview;
+  if (steps == 0) return false;
+  if (!rules.review || !can_undo(rules)) return ripeness >= 1;
+  return !course.is_review(superstep + 1) && ripeness >= kRipeBetweenReviews;
 }
 
 }  // namespace
@@ -56,18 +52,26 @@ bool may_run_on(const core::RawRules& rules) {
          !(rules.prepare || rules.watch || rules.settle || rules.has_checked_views);
 }
 
-Outlook outlook_from(const Course& course, Index superstep, Index reach, bool may_run_on,
-                     std::size_t teams) {
-  Outlook outlook;
+Outlook outlook_from(const Schedule& schedule, const Course& course, Index superstep, Index reach,
+                     const core::RawRules& rules, const CensusCalendar& calendar) {
+  Outlook outlook{.ends_with_census =
+                      ends_with_census(schedule, course, superstep, rules, calendar)};
   if (course.is_review(superstep)) {
     --superstep;
   } else {
-    outlook.prospects = prospects_from(course, superstep, reach, may_run_on, teams);
+    outlook.prospects = prospects_from(course, superstep, reach);
   }
-  if (may_run_on && runs_on(course, superstep)) {
-    outlook.later_legs = course.legs_of(next_with_legs(course, superstep));
+  const Index next = next_with_legs(course, superstep);
+  if (may_run_on(rules) && (can_undo(rules) || !outlook.ends_with_census) &&
+      next < course.supersteps && course.legs_of(superstep).front().steps > 0) {
+    outlook.later_legs = course.legs_of(next);
   }
   return outlook;
+}
+
+bool has_census(std::span<const Leg> legs_of_superstep, std::size_t number) {
+  return legs_of_superstep[number].steps == 0 && number + 1 < legs_of_superstep.size() &&
+         (number == 0 || number == 2);
 }
 
 }  // namespace polder::stencil

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "stencil/migration/header_of_0_3.hpp"
+#include "stencil/migration/plans_of_0_4.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -66,8 +67,10 @@ std::string name_of_network(std::string_view stencil, const core::NetworkSpec& s
 }
 
 std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string_view file) {
-  const std::string course = fmt::format("{}{}.{}.{} of ", kCourse, static_cast<int>(call.opening),
-                                         call.reach, call.period);
+  std::string course =
+      fmt::format("{}{}.{}.{}", kCourse, static_cast<int>(call.opening), call.reach, call.period);
+  for (const Index end : call.reviews_at) course += fmt::format(",{}", end);
+  course += call.is_of_0_4 ? " of " : "/5 of ";
   return fmt::format("{}{}{}) at {}", names_all ? course : "", kAdvance, call.steps,
                      file.substr(file.rfind('/') + 1));
 }
@@ -87,21 +90,25 @@ std::optional<AdvanceCall> call_in(std::string_view site) {
   int opening = 0;
   char dot = 0;
   words >> opening >> dot >> call.reach >> dot >> call.period;
+  while (words.peek() == ',') words >> dot >> call.reviews_at.emplace_back();
+  call.is_of_0_4 = words.peek() != '/';
   call.opening = static_cast<Opening>(opening);
   return call;
 }
 
-// It starts with a size of 0, which the releases up to 0.3.0 never wrote.
+// It starts with two sizes of 0. Releases up to 0.3.0 wrote none, and those up to 40150740 one.
 std::string encode_header(const SavedHeader& header) {
-  return encode(std::pair(std::uint32_t{0}, encode(header).header)).header;
+  return std::string(2 * sizeof(std::uint32_t), '\0') + as_part(header);
 }
 
 SavedHeader take_header(Bytes& saved, const Reader& reader) {
-  if (load_unaligned<std::uint32_t>(saved.data()) != 0) {
-    return migration::take_header_of_0_3(saved, reader);
-  }
-  saved = saved.subspan(sizeof(std::uint32_t));
-  return take_part<SavedHeader>(saved);
+  const auto takes_zero = [&] {
+    const bool is_zero = load_unaligned<std::uint32_t>(saved.data()) == 0;
+    if (is_zero) saved = saved.subspan(sizeof(std::uint32_t));
+    return is_zero;
+  };
+  if (!takes_zero()) return migration::take_header_of_0_3(saved, reader);
+  return takes_zero() ? take_part<SavedHeader>(saved) : migration::take_header_of_0_4(saved);
 }
 
 }  // namespace polder::stencil

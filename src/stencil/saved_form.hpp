@@ -7,7 +7,8 @@
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "polder/stencil_core.hpp"
-#include "stencil/planner_tree.hpp"
+#include "stencil/census.hpp"
+#include "stencil/planners.hpp"
 #include "stencil/schedule.hpp"
 
 namespace polder::stencil {
@@ -50,10 +51,12 @@ struct Regrouping {
 struct SavedHeader {
   Teams::Pattern holders;  // of the cells
   Regrouping regrouping;
-  std::optional<PlannerTree::State> plans;
+  std::optional<Planners::State> plans;
   bool has_schedule_of_0_3 = false;
-  std::string networks;  // their values in this worker's box
-  POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3, networks)
+  std::string networks;         // their values in this worker's box
+  bool lacks_planners = false;  // so the plans have only the present leg's itinerary
+  CensusCalendar calendar;
+  POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3, networks, lacks_planners, calendar)
 };
 
 // Who opens a save.
@@ -68,6 +71,11 @@ std::string encode_header(const SavedHeader& header);
 SavedHeader take_header(Bytes& saved, const Reader& reader);
 
 // A part comes after its size in 4 bytes.
+std::string as_part(const auto& value) {
+  const std::string bytes = encode(value).header;
+  return std::string(chars_in(core::bytes_of(static_cast<std::uint32_t>(bytes.size())))) + bytes;
+}
+
 template <class Part>
 Part take_part(Bytes& saved) {
   const auto size = load_unaligned<std::uint32_t>(saved.data());

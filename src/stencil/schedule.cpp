@@ -2,7 +2,7 @@
 #include "stencil/schedule.hpp"
 
 #include "stencil/cuts.hpp"
-#include "stencil/planner_tree.hpp"
+#include "stencil/migration/plans_of_0_4.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -43,6 +43,13 @@ constexpr Index kStridesInBox = 12;
 // Few machines give a team more cores than this, and workers cannot know it alike.
 constexpr int kExpectedCores = 2;
 constexpr double kMostImages = 1000;
+
+// Two censuses, and a jump after each.
+constexpr Index kLegsWithoutSteps = 4;
+
+// Before legs that the program has made long. The planners and a census need so many for the
+// speeds.
+constexpr Index kQuickLegs = 6;
 
 struct Cadence {
   Index leg_steps = 1;  // at most
@@ -111,9 +118,19 @@ Course even_course(const Leg& whole, const Cadence& cadence) {
           }};
 }
 
-Course after_superstep(const std::vector<Leg>& first, const Course& rest) {
-  return {rest.supersteps + 1,
-          [=](Index superstep) { return superstep == 0 ? first : rest.legs_of(superstep - 1); }};
+// The steps of `rest` count from `steps`.
+Course joined(const Course& first, Index steps, const Course& rest) {
+  const Index count = first.supersteps;
+  const auto legs_of = [count, steps, early = first.legs_of, late = rest.legs_of](Index superstep) {
+    if (superstep < count) return early(superstep);
+    std::vector<Leg> legs = late(superstep - count);
+    for (Leg& leg : legs) leg.first += steps;
+    return legs;
+  };
+  const auto is_review = [count, early = first.is_review, late = rest.is_review](Index superstep) {
+    return superstep < count ? early(superstep) : late(superstep - count);
+  };
+  return {count + rest.supersteps, legs_of, is_review};
 }
 
 // A team holds, and exchanges, each image of the grid that a change can come from in a leg.
@@ -154,14 +171,25 @@ Leg part_of(const Leg& whole, Index parts, Index number) {
 
 Course Schedule::course(const AdvanceCall& call) const {
   if (call.period == 0 || call.steps == 0) return without_reviews(call);
+  const auto part = [&](Index steps, Opening opening) {
+    return AdvanceCall{steps, opening, call.reach, call.period, {}, call.is_of_0_4};
+  };
+  if (!call.reviews_at.empty()) {
+    const Index steps = std::min(call.reviews_at.front(), call.steps);
+    AdvanceCall first = part(steps, call.opening);
+    first.period = steps;
+    AdvanceCall rest = part(call.steps - steps, Opening::kNone);
+    for (const Index end : std::span(call.reviews_at).subspan(1))
+      rest.reviews_at.push_back(end - steps);
+    return joined(course(first), steps, course(rest));
+  }
   const Index periods = ceiling_of(call.steps, call.period);
   const auto end_of = [=](Index period) {
     return std::min(call.steps, (period + 1) * call.period);
   };
-  const Course first = without_reviews({end_of(0), call.opening, call.reach});
-  const Course whole = without_reviews({end_of(0), Opening::kNone, call.reach});
-  const Course last =
-      without_reviews({call.steps - end_of(periods - 2), Opening::kNone, call.reach});
+  const Course first = without_reviews(part(end_of(0), call.opening));
+  const Course whole = without_reviews(part(end_of(0), Opening::kNone));
+  const Course last = without_reviews(part(call.steps - end_of(periods - 2), Opening::kNone));
   const auto course_of = [=](Index period) {
     return period == 0 ? first : period + 1 < periods ? whole : last;
   };
@@ -199,33 +227,35 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
   const Cadence best = best_cadence(extents, grid.reach, step_time, longest);
   const bool is_given = options.exchange_every && teams.pod_count() > 1;
   const Cadence planned = is_given ? Cadence{*options.exchange_every} : best;
-  const Index legs_to_fit = PlannerTree::legs_to_fit(teams.count());
+  const bool has_peers = teams.count() > 1;
+  const Index old_legs = migration::legs_to_fit_of_0_4(teams.count());
   const Index least_stride = extents.empty() ? 0 : std::ranges::min(extents) / kStridesInBox;
   const Index stride = std::max(planned.leg_steps * grid.reach, least_stride);
 
   const auto course = [=](const AdvanceCall& call) {
-    const auto& [steps, opening, reach, period] = call;
+    const auto& [steps, opening, reach, period, reviews_at, is_of_0_4] = call;
     Cadence usual = planned;
     if (!extents.empty() && usual.leg_steps * reach > stride) {
       usual.leg_steps = std::max<Index>(stride / reach, 1);
       if (!is_given) usual.legs = std::min(planned.steps() / usual.leg_steps, kMostLegs);
     }
-    const Cadence quick{best.leg_steps, legs_to_fit};
-    const bool starts_quickly = opening != Opening::kNone &&
-                                usual.leg_steps > 2 * quick.leg_steps &&
-                                steps > legs_to_fit * usual.leg_steps;
+    const Cadence quick{best.leg_steps, is_of_0_4 || !has_peers ? old_legs : kQuickLegs};
+    const bool starts_quickly =
+        (opening == Opening::kBySpeed || opening == Opening::kByWorkAndSpeed) &&
+        usual.leg_steps > 2 * quick.leg_steps && steps > quick.legs * usual.leg_steps;
     Course found = even_course({0, steps}, usual);
     if (starts_quickly) {
-      found = after_superstep(even_course({0, quick.steps()}, quick).legs_of(0),
-                              even_course({quick.steps(), steps - quick.steps()}, usual));
+      found = joined(even_course({0, quick.steps()}, quick), quick.steps(),
+                     even_course({0, steps - quick.steps()}, usual));
     }
     if (grid.is_periodic())
       found = with_legs_of_at_most(most_steps_for_images(grid.with_reach(reach), usual.leg_steps),
                                    found);
-    const bool starts_empty = opening == Opening::kByWorkAndSpeed && legs_to_fit > 0;
-    return starts_empty ? after_superstep(std::vector<Leg>(legs_to_fit), found) : found;
+    if (opening < Opening::kByWorkAndSpeed || !has_peers) return found;
+    const Index legs = is_of_0_4 ? old_legs : kLegsWithoutSteps;
+    return joined({1, [=](Index) { return std::vector<Leg>(legs); }}, 0, found);
   };
-  return {stride, course};
+  return {stride, planned.steps(), course};
 }
 
 }  // namespace polder::stencil

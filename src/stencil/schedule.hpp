@@ -31,21 +31,24 @@ struct Course {
   std::function<bool(Index superstep)> is_review = [](Index) { return false; };
 };
 
-// A stencil's first advance fits the cuts to the machines' speeds. If cells may rest, legs of no
-// steps first take the cuts to those that move.
-enum class Opening : std::uint8_t { kNone, kBySpeed, kByWorkAndSpeed };
+// A stencil's first advance fits the cuts to the machines' speeds. If cells may rest, or have a
+// cost, legs of no steps first take the cuts to the work. With a cost they do so in every advance.
+enum class Opening : std::uint8_t { kNone, kBySpeed, kByWorkAndSpeed, kByWork };
 
 // All that an advance's course follows from, beside the schedule.
 struct AdvanceCall {
   Index steps = 0;
   Opening opening = Opening::kNone;
   Index reach = 1;
-  Index period = 0;  // the steps between reviews, if there are any
+  Index period = 0;               // the steps between reviews, if there are any
+  std::vector<Index> reviews_at;  // the first of those
+  bool is_of_0_4 = false;         // in a job that 0.4.0 or 40150740 began
 };
 
 struct Schedule {
   // In cells. No change travels further in a leg of several steps, nor does a cut unless it jumps.
   Index stride = 0;
+  Index superstep_steps = 1;  // in a long advance
   std::function<Course(const AdvanceCall&)> without_reviews;
 
   Course course(const AdvanceCall& call) const;

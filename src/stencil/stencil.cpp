@@ -19,11 +19,13 @@ namespace {
 
 constexpr Index kMostExtent = Index{1} << 20;  // so that no count of cells overflows
 constexpr Index kMostReach = 1024;
+constexpr std::size_t kMostListedReviews = 64;
 
 // The bits of a state that 0.3.0 declared as a bool, and so left without the second.
 constexpr std::byte kHasAdvanced{1};
 constexpr std::byte kIsAfter03{2};
 constexpr std::byte kWasEnded{4};  // by the last review
+constexpr std::byte kIsAfter04{8};
 
 // The copy of keep().
 class Spare : public core::Keepsake {
@@ -69,7 +71,7 @@ class Stencil : public core::Stencil,
         options_(plan.options),
         spare_(std::move(spare)),
         history_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
-                                      core::bytes_of(kIsAfter03))) {}
+                                      core::bytes_of(kIsAfter03 | kIsAfter04))) {}
 
   std::size_t add_field(core::FieldSpec spec) override {
     if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
@@ -166,6 +168,7 @@ class Stencil : public core::Stencil,
   }
 
   core::RawSlice own(core::StepId step) override {
+    if (is_in_review_) return cells_of_review();
     require_one_step("own()");
     take_inheritance();
     const bool counts = worker_.view_keepsake(step);
@@ -204,17 +207,15 @@ class Stencil : public core::Stencil,
     take_inheritance();
     const std::byte history = worker_.get_state({}, history_).front();
     const bool is_after_0_3 = (history & kIsAfter03) != std::byte{};
-    const Opening opening = rules.rests ? Opening::kByWorkAndSpeed : Opening::kBySpeed;
-    const AdvanceCall call{steps,
-                           (history & kHasAdvanced) == std::byte{} ? opening : Opening::kNone,
-                           std::max(rules.reach, grid_.reach), rules.period};
+    const AdvanceCall call = call_for(steps, rules, history);
     const std::string name = site_of_advance(call, is_after_0_3, site.file);
     site.file = name;
-    const Course course = schedule(!is_after_0_3).course(call);
+    const Schedule& planned = schedule(!is_after_0_3);
+    const Course course = planned.course(call);
     const bool is_open = options_.access == Access::kOpen;
     worker_.set_advancing(this);
     may_be_ahead_ = may_run_on(rules) || rules.review;
-    const std::byte advanced = (history & kIsAfter03) | kHasAdvanced;
+    const std::byte advanced = (history & ~kWasEnded) | kHasAdvanced;
     const Grid grid = grid_.with_reach(call.reach);
     const auto wider_rules =
         grid.is_periodic() ? std::optional(for_images(grid, rules)) : std::nullopt;
@@ -228,10 +229,15 @@ class Stencil : public core::Stencil,
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
         const Outlook outlook =
-            outlook_from(course, at.number, call.reach, may_run_on(rules), holders().count());
-        const CellOwner::Stint stint{
-            at.step,           wider_rules ? *wider_rules : rules, grid, legs, outlook.prospects,
-            outlook.later_legs};
+            outlook_from(planned, course, at.number, call.reach, rules, calendar_);
+        const CellOwner::Stint stint{at.step,
+                                     wider_rules ? *wider_rules : rules,
+                                     grid,
+                                     legs,
+                                     outlook.prospects,
+                                     outlook.later_legs,
+                                     outlook.ends_with_census ? census() : nullptr,
+                                     !is_review && legs.back().end() == 0 && call.steps > 0};
         if (!is_review) return take(at, stint);
         if (!review(at, stint))
           worker_.set_state(at.step, history_, core::bytes_of(advanced | kWasEnded), false);
@@ -271,8 +277,13 @@ class Stencil : public core::Stencil,
 
   std::vector<Bytes> save() override {
     take_inheritance();
-    SavedHeader header{holders_, regrouping_, owner_ ? owner_->plans() : std::nullopt,
-                       has_schedule_of_0_3_};
+    SavedHeader header{holders_,
+                       regrouping_,
+                       owner_ ? owner_->plans() : std::nullopt,
+                       has_schedule_of_0_3_,
+                       {},
+                       lacks_planners_,
+                       calendar_};
     if (header.plans) header.networks = owner_->pack_networks();
     auto parts = header.plans ? owner_->pack_cells(packer_) : std::vector<Bytes>{};
     saved_header_ = encode_header(header);
@@ -285,6 +296,8 @@ class Stencil : public core::Stencil,
     if (saved.empty()) return;
     SavedHeader header = take_header(saved, reader());
     regrouping_ = header.regrouping;
+    lacks_planners_ = header.lacks_planners;
+    calendar_ = header.calendar;
     const bool is_other_schedule = has_schedule_of_0_3_ != header.has_schedule_of_0_3;
     has_schedule_of_0_3_ = header.has_schedule_of_0_3;
     if (is_other_schedule || header.holders != holders_) {
@@ -328,6 +341,23 @@ class Stencil : public core::Stencil,
       worker_.fail(
           "advance() needs a positive `period` and a `review` together, also for a `survey`");
     }
+    const std::vector<Index>& ends = rules.reviews_at;
+    if (!ends.empty() && (!rules.review || ends.size() > kMostListedReviews || ends.front() < 1 ||
+                          std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end())) {
+      worker_.fail(
+          fmt::format("`reviews_at` needs a `review`, and at most {} steps that ascend from 1",
+                      kMostListedReviews));
+    }
+  }
+
+  AdvanceCall call_for(Index steps, const core::RawRules& rules, std::byte history) const {
+    const bool is_of_0_4 = (history & kIsAfter04) == std::byte{};
+    const bool has_cost = rules.cost && !is_of_0_4;
+    Opening opening = has_cost ? Opening::kByWork : Opening::kNone;
+    if ((history & kHasAdvanced) == std::byte{})
+      opening = rules.rests || has_cost ? Opening::kByWorkAndSpeed : Opening::kBySpeed;
+    return {steps,        opening,          std::max(rules.reach, grid_.reach),
+            rules.period, rules.reviews_at, is_of_0_4};
   }
 
   // Cells that have run ahead are of many steps.
@@ -377,6 +407,13 @@ class Stencil : public core::Stencil,
     return slice;
   }
 
+  core::RawSlice cells_of_review() {
+    core::RawSlice slice = cells();
+    if (owner_) owner_->show_boundary(true);
+    slice.before_change = &refuse_change_;
+    return slice;
+  }
+
   void recall() {
     is_in_use_ = true;
     const std::optional<std::string> description = worker_.recall({});
@@ -397,49 +434,108 @@ class Stencil : public core::Stencil,
     return owner_.get();
   }
 
+  bool is_regrouping() const {
+    return former_teams_ || regrouping_.legs > 0 || regrouping_.is_inherited;
+  }
+
+  // Null while there is nothing to share out, or the cuts are bound for equal areas.
+  CensusTaker* census() {
+    return holders().count() > 1 && !is_regrouping() && !lacks_planners_ ? &census_ : nullptr;
+  }
+
   // All of a superstep.
   void take(core::Iteration at, const CellOwner::Stint& stint) {
     if (regrouping_.is_inherited) {
       // The plans are for another schedule. These legs are as many on any number of machines.
-      const std::vector<Leg> no_steps(PlannerTree::kMostLegsAhead + 2, {stint.legs.front().first});
-      regroup({stint.step, stint.rules, stint.grid, no_steps});
+      constexpr std::size_t kLegs = 11;
+      const std::vector<Leg> no_steps(kLegs, {stint.legs.front().first});
+      const std::vector<Prospect> prospects(kLegs + Planners::kMostLegsAhead);
+      take_legs({stint.step, stint.rules, stint.grid, no_steps, prospects});
     }
-    if (former_teams_ || regrouping_.legs > 0) {
-      regroup(stint);
-    } else {
-      take_or_pass(stint);
-    }
+    take_legs(stint);
     if (owner_ && stint.rules.settle) stint.rules.settle(at);
     if (owner_ && stint.rules.settle_before) stint.rules.settle_before(at, stint.legs.back().end());
     if (!holders().is_captain(worker_.rank())) owner_.reset();
   }
 
+  void take_legs(const CellOwner::Stint& stint) {
+    if (stint.legs.empty()) return;
+    if (std::exchange(lacks_planners_, false) && holders().count() > 1) {
+      if (owner()) owner()->drop_planners();
+      CellOwner::Stint first = stint.only(0);
+      first.census = &census_;
+      take_or_pass(first, Need::kAlways);
+      regrouping_.legs = 0;
+      return take_legs(stint.after(0));
+    }
+    if (is_regrouping()) return regroup(stint);
+    if (stint.legs.back().end() == 0) return open(stint);
+    if (!owner() || !owner()->will_jump()) return take_or_pass(stint);
+    take_or_pass(stint.only(0));
+    take_legs(stint.after(0));
+  }
+
+  void open(const CellOwner::Stint& stint) {
+    for (std::size_t number = 0; number < stint.legs.size(); ++number) {
+      CellOwner::Stint leg = stint.only(number);
+      if (has_census(stint.legs, number)) leg.census = census();
+      take_or_pass(leg);
+    }
+    calendar_ = {};
+  }
+
   // Returns whether the advance goes on.
   bool review(core::Iteration at, const CellOwner::Stint& stint) {
     const Index end = stint.legs.front().first;
-    if (stint.rules.survey) stint.rules.survey(at, end);
-    owner() ? owner()->wait_for_review(stint) : pass_alone(at.step);
-    const bool goes_on = stint.rules.review(at, end);
-    if (!goes_on && owner()) owner()->turn_back();
+    if (stint.rules.survey) with_cells_shown([&] { stint.rules.survey(at, end); });
+    owner() ? owner()->wait_for_review(stint) : pass_last(stint);
+    const auto accounts = stint.census ? census_.take(at.step) : std::vector<Account>();
+    bool goes_on = false;
+    with_cells_shown([&] { goes_on = stint.rules.review(at, end); });
+    if (!goes_on && owner()) owner()->turn_back(stint.rules, end);
+    if (goes_on && stint.census) follow(accounts, stint, Need::kIfItPays);
     return goes_on;
   }
 
-  void take_or_pass(const CellOwner::Stint& stint) {
-    if (owner()) return owner()->take(stint);
-    for (std::size_t leg = 0; leg < stint.legs.size(); ++leg) pass_alone(stint.step);
+  void with_cells_shown(const std::function<void()>& callback) {
+    is_in_review_ = true;
+    callback();
+    is_in_review_ = false;
+    if (owner_) owner_->show_boundary(false);
+  }
+
+  void take_or_pass(const CellOwner::Stint& stint, Need need = Need::kIfItPays) {
+    if (owner()) {
+      owner()->take(stint);
+    } else {
+      for (std::size_t leg = 1; leg < stint.legs.size(); ++leg) pass_alone(stint.step);
+      pass_last(stint);
+    }
+    calendar_.count_steps(stint.legs.back().end() - stint.legs.front().first);
+    if (stint.census) follow(census_.take(stint.step), stint, need);
+  }
+
+  void follow(std::span<const Account> accounts, const CellOwner::Stint& stint, Need need) {
+    calendar_.count_census();
+    if (!owner()) return;
+    const std::optional<Recut> recut = recut_by(grid_, holders(), accounts, need);
+    if (!recut) return;
+    owner()->turn_back(stint.rules, stint.legs.back().end());
+    owner()->follow(*recut, holders());
   }
 
   // Nobody knows where all the cuts have drifted to, so they first go where all can tell. The last
   // leg then takes the cells to today's teams.
   void regroup(CellOwner::Stint stint) {
-    const std::vector<Prospect> prospects(PlannerTree::kMostLegsAhead + 1,
-                                          {Prospect::Motion::kToEqualAreas});
+    const std::vector<Prospect> prospects(Planners::kMostLegsAhead + 1,
+                                          {.goes_to_equal_areas = true});
     stint.prospects = prospects;
     stint.later_legs = {};
+    stint.census = nullptr;
     for (const std::span legs = stint.legs; const Leg& leg : legs) {
       stint.legs = {&leg, 1};
-      const bool are_equal = regrouping_.legs++ > PlannerTree::legs_ahead(holders().count());
-      are_equal&&& leg == &legs.back() ? hand_over(stint) : take_or_pass(stint);
+      const bool are_equal = regrouping_.legs++ > Planners::legs_ahead(holders());
+      (are_equal && &leg == &legs.back()) ? hand_over(stint) : take_or_pass(stint);
     }
   }
 
@@ -452,6 +548,12 @@ class Stencil : public core::Stencil,
     former_teams_.reset();
     holders_ = teams_.pattern();
     regrouping_ = {};
+    calendar_ = {};
+  }
+
+  void pass_last(const CellOwner::Stint& stint) {
+    if (stint.census) census_.give(stint.step, std::nullopt);
+    pass_alone(stint.step);
   }
 
   void pass_alone(core::StepId step) {
@@ -484,6 +586,9 @@ class Stencil : public core::Stencil,
   bool has_schedule_of_0_3_ = false;  // as the history says, which cannot be read while loading
   std::shared_ptr<Spare> spare_;
   core::StateId history_;
+  CensusTaker census_{worker_, history_};
+  CensusCalendar calendar_;
+  bool lacks_planners_ = false;  // after a save of an earlier release, until a census
   std::vector<core::FieldSpec> fields_;
   std::vector<core::NetworkSpec> networks_;
   std::vector<std::byte*> nowhere_;  // by field
@@ -492,6 +597,7 @@ class Stencil : public core::Stencil,
   bool is_inherited_ = false;
   bool is_in_use_ = false;
   bool may_be_ahead_ = false;  // in this advance
+  bool is_in_review_ = false;
   std::unique_ptr<CellOwner> owner_;
   core::StepId owned_in_{};
   std::weak_ptr<ViewSnapshot> snapshot_;  // which the worker holds while that superstep may leave
@@ -500,10 +606,13 @@ class Stencil : public core::Stencil,
     if (owner_) owner_->forget_rest();
     if (arrays_.contains(field)) worker_.will_change(arrays_.at(field));
   };
+  std::function<void(std::size_t)> refuse_change_ = [this](std::size_t field) {
+    if (fields_[field].kind == core::FieldKind::kStepped)
+      worker_.fail("in a survey or a review, the cells of own() may only be read");
+  };
   std::optional<ViewSnapshot> stand_in_;  // on the way back in
   Packer packer_;  // keeps its memory, or each save and keep() would fault that in again
   std::string saved_header_;
-  std::string saved_teams_;
 };
 
 }  // namespace

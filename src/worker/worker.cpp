@@ -321,11 +321,8 @@ void Worker::wait(StepId step) {
 void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
                         std::span<const int> sources) {
   view_keepsake(step);
-  effect(step, [&](LoopFrame& frame) {
-    POLDER_ASSERT(frame.phase != LoopFrame::Phase::kArrived);
-    frame.phase = LoopFrame::Phase::kRunning;  // a superstep may have several swaps
-    supersteps_.begin_swap(frame, packets, sources);
-  });
+  core::go_on_after_swap(*this, step);  // a superstep may have several
+  effect(step, [&](LoopFrame& frame) { supersteps_.begin_swap(frame, packets, sources); });
 }
 
 std::vector<core::Packet> Worker::end_swap(StepId step) {
@@ -477,6 +474,14 @@ void polder::core::release_piece(Worker& worker, std::span<std::byte> element) {
 
 void polder::core::note_opener(Worker& worker, const void* code) {
   dynamic_cast<worker::Worker&>(worker).supersteps_.note_opener(code);
+}
+
+void polder::core::go_on_after_swap(Worker& worker, StepId step) {
+  using Phase = worker::LoopFrame::Phase;
+  dynamic_cast<worker::Worker&>(worker).effect(step, [](worker::LoopFrame& frame) {
+    POLDER_ASSERT(frame.phase != Phase::kArrived);
+    frame.phase = Phase::kRunning;
+  });
 }
 
 bool polder::core::is_on_way_back_in(Worker& worker) {

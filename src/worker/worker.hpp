@@ -134,6 +134,7 @@ class Worker : public core::Worker {
   friend std::size_t core::open_loops(core::Worker& worker);
   friend void core::release_piece(core::Worker& worker, std::span<std::byte> element);
   friend void core::note_opener(core::Worker& worker, const void* code);
+  friend void core::go_on_after_swap(core::Worker& worker, core::StepId step);
   friend bool core::is_on_way_back_in(core::Worker& worker);
   friend void core::keep_pages_in_saves(core::Worker&, std::function<std::vector<Bytes>()>);
   friend void core::load_saved_pages(core::Worker& worker);

@@ -53,7 +53,7 @@ void check_report(const Frame& frame) {
 constexpr std::array kChecks{
     // Between machines.
     check<Hello>, check<Letter>, check<store::Letter>, check<control::Greeting>,
-    check<stencil::PlannerTree::Note>,
+    check<stencil::Planners::Note>,
     // Between a worker and its agent.
     check<Envelope>, check<FromWorker>, check<ToWorker>,
     // In the store.

@@ -5,14 +5,13 @@
 #include <utility>
 
 #include "model/codec.hpp"
+#include "stencil/census.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
-#include "stencil/planner_tree.hpp"
+#include "stencil/planners.hpp"
 #include "stencil/zones.hpp"
 
 namespace polder::stencil {
 namespace {
-
-using Motion = Prospect::Motion;
 
 constexpr Index kSide = 34'000;
 constexpr Index kStride = 40;
@@ -28,65 +27,93 @@ Teams fleet(int machines_in_pod, int pods = 64) {
 
 LoadReport wet(const Box3& box, Pace pace = {}) {
   LoadReport report{.box = box, .pace = pace};
-  report.activity.fill(255);
+  report.activity.parts.fill(255);
   return report;
 }
 
+// A cell takes the first work in the lake, and the second elsewhere.
+double work_in(const Box3& box, const Box3& lake, double inside, double outside) {
+  return outside * static_cast<double>(box.size()) +
+         (inside - outside) * static_cast<double>(overlap(box, lake).size());
+}
+
+LoadReport report_on(const Box3& box, const Box3& lake, double inside, double outside) {
+  return {box, activity_by(kGrid, box, [&](const Box3& part) {
+            return work_in(part, lake, inside, outside) / static_cast<double>(part.size());
+          })};
+}
+
 // All teams' planners, and the post between them.
-struct Planners {
-  explicit Planners(Teams all) : teams(std::move(all)) {
+struct Fleet {
+  explicit Fleet(Teams all) : teams(std::move(all)) {
     const Cuts equal = Cuts::equal(kGrid, teams);
-    for (const int rank : teams.captains()) trees.emplace_back(kGrid, teams, equal, rank, kStride);
+    for (const int rank : teams.captains())
+      members.emplace_back(kGrid, teams, rank, kStride, equal);
   }
 
-  const Move& move(std::size_t team) const { return trees[team].itinerary().own; }
+  const Move& move(std::size_t team) const { return members[team].itinerary().own; }
 
   // Each team reports `report(team, box)`.
   void take_legs(Index legs, const Prospect& prospect, auto report) {
-    const std::vector prospects(PlannerTree::kMostLegsAhead + 1, prospect);
+    const std::vector prospects(Planners::kMostLegsAhead + 1, prospect);
     for (; legs > 0; --legs) {
-      std::vector<PlannerTree::Post> posts;
+      std::vector<Planners::Post> posts;
       std::vector<Box3> next;
-      for (std::size_t team = 0; team < trees.size(); ++team) {
+      for (std::size_t team = 0; team < members.size(); ++team) {
         next.push_back(move(team).next);
-        posts.push_back(trees[team].write(report(team, move(team).box), prospects));
+        posts.push_back(members[team].write(report(team, move(team).box), prospects));
       }
-      for (std::size_t team = 0; team < trees.size(); ++team) {
+      for (std::size_t team = 0; team < members.size(); ++team) {
         most_sources = std::max(most_sources, posts[team].sources.size());
         for (const int source : posts[team].sources) {
           auto notes = posts[teams.team_of(source)].notes.extract(teams.captain(team));
           ASSERT_TRUE(notes);
-          trees[team].read(source, std::move(notes.mapped()));
+          members[team].read(source, std::move(notes.mapped()));
         }
         ASSERT_EQ(move(team).box, next[team]);
       }
-      for (const PlannerTree::Post& post : posts) ASSERT_TRUE(post.notes.empty());
+      for (const Planners::Post& post : posts) ASSERT_TRUE(post.notes.empty());
     }
   }
 
+  // Returns whether the next leg jumps.
+  bool take_census(auto report, Need need = Need::kIfItPays) {
+    std::vector<Account> accounts;
+    for (std::size_t team = 0; team < members.size(); ++team)
+      accounts.push_back({report(team, move(team).box), move(team).box});
+    const std::optional<Recut> recut = recut_by(kGrid, teams, accounts, need);
+    for (std::size_t team = 0; recut && team < members.size(); ++team)
+      members[team] = {kGrid, teams, teams.captain(team), kStride, recut->cuts, recut->from};
+    return recut.has_value();
+  }
+
+  // As an opening does.
   void fit(auto report) {
-    take_legs(PlannerTree::legs_to_fit(trees.size()), {Motion::kJump}, report);
+    for (int census = 0; census < 2; ++census) {
+      take_census(report);
+      take_legs(1, {}, [](std::size_t, const Box3&) { return LoadReport{}; });
+    }
   }
 
   // And each team knows all from whom it gets cells, and all to whom it gives some.
   void expect_tiling() const {
     Index cells = 0;
     std::vector<Move> all;
-    for (std::size_t team = 0; team < trees.size(); ++team) {
+    for (std::size_t team = 0; team < members.size(); ++team) {
       cells += move(team).next.size();
       ASSERT_TRUE(kGrid.bounds.covers(move(team).next));
       for (const Move& other : all) ASSERT_TRUE(overlap(move(team).next, other.next).empty());
       all.push_back(move(team));
     }
     EXPECT_EQ(cells, kGrid.bounds.size());
-    for (std::size_t team = 0; team < trees.size(); ++team) {
-      ASSERT_EQ(encode(trees[team].itinerary().partners).header,
+    for (std::size_t team = 0; team < members.size(); ++team) {
+      ASSERT_EQ(encode(members[team].itinerary().partners).header,
                 encode(itinerary_among(kGrid, kStride, all[team], all).partners).header);
     }
   }
 
   Teams teams;
-  std::vector<PlannerTree> trees;
+  std::vector<Planners> members;
   std::size_t most_sources = 0;
 };
 
@@ -104,24 +131,27 @@ TEST(Plan, StartsWithCompactBoxes) {
 TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
   std::mt19937 random(1);
   const auto wild = [&](std::size_t, const Box3& box) {
-    LoadReport report{
-        box, {}, {static_cast<float>(random() % 9), static_cast<float>(random() % 9)}};
-    std::fill_n(report.activity.begin(), random() % 65, box.begin[1] < kSide / 3 ? 255 : 3);
+    LoadReport report{box,
+                      {},
+                      {static_cast<float>(random() % 9), static_cast<float>(random() % 9),
+                       static_cast<float>(1 + random() % 9)}};
+    std::fill_n(report.activity.parts.begin(), random() % 65, box.begin[1] < kSide / 3 ? 255 : 3);
     return report;
   };
   for (const Teams& teams :
        {fleet(1, 2), fleet(11, 3), fleet(3), fleet(19, 29), fleet(15), fleet(64)}) {
-    Planners planners(teams);
-    for (int leg = 0; leg < 14; ++leg) {
-      planners.take_legs(1, {leg % 3 == 0 ? Motion::kJump : Motion::kCreep, kStride}, wild);
+    Fleet planners(teams);
+    for (int leg = 0; leg < 10; ++leg) {
+      if (leg % 5 == 1) planners.take_census(wild, Need::kAlways);
       planners.expect_tiling();
+      planners.take_legs(1, {kStride}, wild);
     }
-    planners.take_legs(PlannerTree::legs_ahead(teams.count()), {Motion::kCreep, kStride}, wild);
+    planners.take_legs(Planners::legs_ahead(teams), {kStride}, wild);
     for (std::size_t team = 0; team < teams.count(); ++team) {
       const Box3 sure = kGrid.inset(planners.move(team).box, kStride);
       EXPECT_EQ(overlap(planners.move(team).next, sure), sure);
     }
-    planners.take_legs(PlannerTree::legs_ahead(teams.count()) + 1, {Motion::kToEqualAreas}, wild);
+    planners.take_legs(Planners::legs_ahead(teams) + 1, {.goes_to_equal_areas = true}, wild);
     const std::vector<Box3> equal = Cuts::equal(kGrid, teams).boxes(kGrid.bounds);
     for (std::size_t team = 0; team < teams.count(); ++team)
       EXPECT_EQ(planners.move(team).box, equal[team]);
@@ -129,26 +159,26 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
 }
 
 TEST(Plan, LetsNoTeamHearFromManyOrSaveMuch) {
-  Planners planners(fleet(12));
-  planners.take_legs(8, {Motion::kCreep, kStride}, kAllWet);
+  Fleet planners(fleet(12));
+  planners.take_legs(8, {kStride}, kAllWet);
   EXPECT_LE(planners.most_sources, 32);
-  for (const PlannerTree& tree : planners.trees) {
-    const PlannerTree::State state = tree.state();
-    EXPECT_LT(encode(state).header.size(), state.planners.empty() ? 1'500 : 20'000);
+  for (const Planners& member : planners.members) {
+    const Planners::State state = member.state();
+    EXPECT_LT(encode(state).header.size(), state.planner ? 20'000 : 1'500);
   }
   EXPECT_LT(encode(planners.teams.pattern()).header.size(), 100);
 }
 
 TEST(Plan, SendsEachEdgeOneWay) {
-  Planners planners(fleet(3));
-  planners.take_legs(8, {Motion::kCreep, kStride}, kAllWet);
+  Fleet planners(fleet(3));
+  planners.take_legs(8, {kStride}, kAllWet);
   const Zones zones(kGrid, kStride);
   Index sent = 0;
   Index edges = 0;
-  for (const PlannerTree& tree : planners.trees) {
-    const Box3& box = tree.itinerary().own.box;
+  for (const Planners& member : planners.members) {
+    const Box3& box = member.itinerary().own.box;
     edges += box.extent(1) + box.extent(2);
-    for (const Move& partner : tree.itinerary().partners) {
+    for (const Move& partner : member.itinerary().partners) {
       const Manifest manifest = zones.manifest(box, partner.next);
       EXPECT_TRUE(manifest.flat.empty());
       for (const Box3& flight : manifest.staircase) sent += flight.size();
@@ -158,42 +188,65 @@ TEST(Plan, SendsEachEdgeOneWay) {
 }
 
 TEST(Plan, SharesTheGridInProportionToTheSpeeds) {
-  Planners planners(fleet(3));
+  Fleet planners(fleet(3));
   const auto speed = [](std::size_t team) { return team % 5 == 0 || team < 40 ? 1.0F : 2.0F; };
-  planners.fit([&](std::size_t team, const Box3& box) { return wet(box, {speed(team)}); });
+  planners.fit([&](std::size_t team, const Box3& box) {
+    return wet(box, {speed(team), 0, speed(team)});
+  });
   double total = 0;
-  for (std::size_t team = 0; team < planners.trees.size(); ++team) total += speed(team);
-  for (std::size_t team = 0; team < planners.trees.size(); ++team) {
+  for (std::size_t team = 0; team < planners.members.size(); ++team) total += speed(team);
+  for (std::size_t team = 0; team < planners.members.size(); ++team) {
     const double due = static_cast<double>(kGrid.bounds.size()) * speed(team) / total;
     EXPECT_NEAR(static_cast<double>(planners.move(team).box.size()), due, 0.05 * due);
   }
 }
 
 TEST(Plan, GivesMoreToATeamThatIsAhead) {
-  Planners planners(fleet(2, 1));
-  planners.fit([](std::size_t team, const Box3& box) {
+  Fleet planners(fleet(2, 1));
+  planners.take_legs(40, {}, [](std::size_t team, const Box3& box) {
     return wet(box, {1, team == 0 ? 3.0F : 0});
   });
   EXPECT_GT(planners.move(0).box.size(), planners.move(1).box.size() * 11 / 10);
 }
 
 TEST(Plan, BoundsTheAreaOfATeamOnDryGround) {
-  Planners planners(fleet(3));
+  Fleet planners(fleet(3));
   const Index even = planners.move(0).box.size();
   const Box3 lake{{}, {1, kSide / 2, kSide / 2}};
-  const std::array world{wet(lake), LoadReport{{{0, 0, kSide / 2}, {1, kSide / 2, kSide}}},
-                         LoadReport{{{0, kSide / 2, 0}, {1, kSide, kSide}}}};
-  planners.fit([&](std::size_t, const Box3& box) {
-    auto parts = world;
-    for (LoadReport& part : parts) part.box = overlap(part.box, box);
-    return LoadReport{box, summary_of(kGrid, parts).activity};
-  });
+  planners.fit([&](std::size_t, const Box3& box) { return report_on(box, lake, 1, 0); });
   std::size_t on_water = 0;
-  for (std::size_t team = 0; team < planners.trees.size(); ++team) {
+  for (std::size_t team = 0; team < planners.members.size(); ++team) {
     EXPECT_LT(planners.move(team).box.size(), 10 * even);
     on_water += planners.move(team).box.size() < even;
   }
-  EXPECT_GT(on_water, planners.trees.size() * 3 / 4);
+  EXPECT_GT(on_water, planners.members.size() * 3 / 4);
+}
+
+TEST(Plan, GivesEachTeamAsMuchOfDearWorkAndKeepsItSo) {
+  Fleet planners(fleet(7));
+  const Box3 trench{{0, 3000, 9000}, {1, 30'000, 12'345}};
+  const auto report = [&](std::size_t, const Box3& box) { return report_on(box, trench, 6, 1); };
+  const double due =
+      work_in(kGrid.bounds, trench, 6, 1) / static_cast<double>(planners.members.size());
+  planners.fit(report);
+  for (int round = 0; round < 2; ++round) {
+    for (std::size_t team = 0; team < planners.members.size(); ++team)
+      EXPECT_LT(work_in(planners.move(team).box, trench, 6, 1), 1.2 * due);
+    EXPECT_FALSE(planners.take_census(report));
+    planners.take_legs(20, {10}, report);
+  }
+}
+
+TEST(Plan, CutsAnewForAGroupThatHasBecomeSlowButNotForOneTeam) {
+  const auto slow_before = [](std::size_t end, float speed) {
+    return [=](std::size_t team, const Box3& box) {
+      const float own = team < end ? speed : 1;
+      return wet(box, {own, 0, own});
+    };
+  };
+  Fleet planners(fleet(3));
+  EXPECT_FALSE(planners.take_census(slow_before(1, 0.8F)));
+  EXPECT_TRUE(planners.take_census(slow_before(12, 0.8F)));
 }
 
 Index first_leg_steps(const Schedule& schedule) {
@@ -225,9 +278,7 @@ TEST(Schedule, ExchangesAsRarelyAsTheProgramAsks) {
 TEST(Schedule, OpensALongAdvanceWithShortLegs) {
   const Course course = plan_schedule(kGrid, fleet(3), {.exchange_every = 500})
                             .course({9001, Opening::kByWorkAndSpeed});
-  for (const Index superstep : {0, 1}) {
-    EXPECT_EQ(course.legs_of(superstep).size(), PlannerTree::legs_to_fit(fleet(3).count()));
-  }
+  EXPECT_GE(course.legs_of(1).size(), 4);
   for (const Leg& leg : course.legs_of(0)) EXPECT_EQ(leg.steps, 0);
   for (const Leg& leg : course.legs_of(1)) EXPECT_LE(leg.steps, 125);
 }
@@ -237,12 +288,14 @@ TEST(Schedule, TakesEveryStepOnceInLegsWithinTheStride) {
     for (const StencilOptions& options :
          {StencilOptions{}, StencilOptions{.exchange_every = 500}}) {
       const Schedule schedule = plan(kGrid, fleet(3), options);
-      for (const AdvanceCall call : {AdvanceCall{0},
-                                     {1},
-                                     {300, Opening::kNone, 24},
-                                     {9001, Opening::kByWorkAndSpeed},
-                                     {9001, Opening::kBySpeed, 3},
-                                     {9001, Opening::kByWorkAndSpeed, 1, 700}}) {
+      for (const AdvanceCall& call : {AdvanceCall{0},
+                                      {1},
+                                      {300, Opening::kNone, 24},
+                                      {9001, Opening::kByWorkAndSpeed},
+                                      {9001, Opening::kBySpeed, 3},
+                                      {9001, Opening::kByWorkAndSpeed, 1, 700},
+                                      {9001, Opening::kByWork, 2, 700, {1, 5, 4000}},
+                                      {50, Opening::kNone, 2, 7, {20, 50, 60}}}) {
         const Course course = schedule.course(call);
         Index taken = 0;
         for (Index superstep = 0; superstep < course.supersteps; ++superstep) {

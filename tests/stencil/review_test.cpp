@@ -87,9 +87,12 @@ TEST(Review, UndoesTheStepsThatRanAheadOfIt) {
       step.max(counter.total, end);
     };
     rules.review = [&](const Step& step, Index) {
+      const Slice<2> own = counter.grid.own(step);
+      own.for_each_cell([&](Index y, Index x) { ASSERT_EQ(own.read(counter.counts)(y, x), 10); });
       counter.grid.keep(step);
       return false;
     };
+    rules.undo = [](Index first) { EXPECT_EQ(first, 10); };
     counter.grid.advance(100, rules);
     counter.print_means();
     for (const Step& step : job.once()) counter.grid.revert(step);
@@ -98,17 +101,22 @@ TEST(Review, UndoesTheStepsThatRanAheadOfIt) {
   EXPECT_THAT(hub->lines, ElementsAre("10010", "10010"));
 }
 
-TEST(Review, RefusesToShowCellsOrToGoWithoutAPeriod) {
-  const auto failure = [](Index period) {
+TEST(Review, RefusesToChangeCellsOrToGoWithoutAPeriod) {
+  const auto failure = [](Index period, const std::vector<Index>& reviews_at = {}) {
     return Hub("2").run([=](Job& job) {
       const Counter counter{job};
       Rules<2> rules{[&](const Slice<2>& slice) { counter.step(slice); }};
       rules.period = period;
-      rules.review = [&](const Step& step, Index) { return counter.grid.own(step).box().empty(); };
+      rules.reviews_at = reviews_at;
+      rules.review = [&](const Step& step, Index) {
+        counter.grid.own(step).write(counter.counts);
+        return true;
+      };
       counter.grid.advance(4, rules);
     });
   };
-  EXPECT_THAT(failure(2), HasSubstr("own() must wait until the advance() has ended"));
+  EXPECT_THAT(failure(2), HasSubstr("the cells of own() may only be read"));
+  EXPECT_THAT(failure(2, {3, 3}), HasSubstr("steps that ascend"));
   EXPECT_THAT(failure(0), HasSubstr("a positive `period`"));
 }
 

@@ -601,6 +601,33 @@ TEST(Cuts, FollowTheCellsThatMove) {
   EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
 }
 
+// The dear cells are a quarter of the grid, and rain alone makes any cell move.
+TEST(Cuts, FitRainAndCostsBeforeTheFirstStep) {
+  constexpr Index kSide = 768;
+  std::array<std::atomic<Index>, 36> work{};
+  const auto cost_at = [](Index y) { return y < kSide / 4 ? 5 : 1; };
+  const Program program = [&](Job& job) {
+    Stencil<2> stencil(job, "rain", {kSide, kSide}, 1);
+    stencil.field<Word>();
+    const Box<2> rain{{}, {kSide, kSide / 2}};
+    stencil.advance(1,
+                    {.kernel =
+                         [&, rank = job.rank()](const Slice<2>& slice) {
+                           slice.for_each_cell([&](Index y, Index x) {
+                             if (rain.contains({y, x})) work.at(rank) += cost_at(y);
+                           });
+                         },
+                     .rests = [](const Slice<2>&) { return true; },
+                     .prepare = [&](const Box<2>&, Index first,
+                                    Index end) { return std::vector(end - first, rain); },
+                     .settle_before = [](const Step&, Index) {},
+                     .cost = [&](const Slice<2>& slice) { return cost_at(slice.box().begin[0]); }});
+  };
+  ASSERT_EQ(Hub("6x6").run(program), "");
+  const Index due = kSide * kSide / std::ssize(work);
+  for (const std::atomic<Index>& done : work) EXPECT_LT(done, due * 5 / 4);
+}
+
 TEST(Cuts, GiveEachSeatOfAResumeItsShare) {
   std::array<Index, 6> cells{};
   const Program program = [&](Job& job) {

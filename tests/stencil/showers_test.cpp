@@ -1,5 +1,5 @@
-// Long runs in which the work drifts, so that the cuts must follow. Each advance has its own reach
-// and reviews. They are replayed, and resumed on other seats, against a plain loop.
+// Long runs in which the work drifts, so that the cuts must follow. Each advance has its own reach,
+// costs and reviews. They are replayed, and resumed on other seats, against a plain loop.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -47,6 +47,15 @@ struct Stage {
   Index period = 0;
   bool is_ended_by_review = false;
   bool is_taken_twice = false;  // with a revert between
+  std::vector<Index> reviews_at;
+  bool undoes = false;
+  std::optional<Index> dear_row;  // by the rules' cost, which is as often wrong as right
+
+  bool has_review_after(Index step) const {
+    const Index listed = reviews_at.empty() ? 0 : reviews_at.back();
+    return period > 0 && (step == steps || std::ranges::count(reviews_at, step) > 0 ||
+                          (step > listed && (step - listed) % period == 0));
+  }
 };
 
 struct Weather {
@@ -93,6 +102,9 @@ std::string undivided(const Weather& weather) {
             counted += word;
           });
       now.swap(next);
+      if (!stage.has_review_after(step + 1 - (end - stage.steps))) continue;
+      each(weather.grid,
+           [&](Index y, Index x) { counted += hash_of(y, x, now[at(y, x)] + totals[at(y, x)]); });
     }
   }
   Sum cells = 0;
@@ -146,12 +158,38 @@ class Divided {
         .settle_before = [&](const Step& step, Index end) { settle(step, end); },
         .reach = stage.reach,
         .period = stage.period};
+    rules.reviews_at = stage.reviews_at;
+    if (stage.undoes) {
+      rules.undo = [&](Index first) {
+        unsettled_.erase(unsettled_.lower_bound(first), unsettled_.end());
+      };
+    }
+    if (stage.dear_row) {
+      rules.cost = [&](const Slice<2>& slice) {
+        return slice.box().begin[0] < stage.dear_row ? 9.0 : 1.0;
+      };
+    }
     if (stage.period > 0) {
-      rules.survey = [&](const Step& step, Index end) { step.max(latest_, end); };
-      rules.review = [&](const Step& step, Index) { return step.get(latest_) < stage.steps; };
+      rules.survey = [&](const Step& step, Index end) {
+        if (end % 2 == 0) count_cells(step);
+        step.max(latest_, end);
+      };
+      rules.review = [&](const Step& step, Index end) {
+        if (end % 2 == 1) count_cells(step);
+        return step.get(latest_) < stage.steps;
+      };
     }
     EXPECT_EQ(grid_.advance(stage.steps * (stage.is_ended_by_review ? 3 : 1), rules), stage.steps);
     unsettled_.clear();
+  }
+
+  void count_cells(const Step& step) {
+    const Slice<2> own = grid_.own(step);
+    Sum sum = step.get(counted_here_);
+    each(own.box(), [&](Index y, Index x) {
+      sum += hash_of(y, x, own.read(words_)(y, x) + own.update(totals_)(y, x));
+    });
+    step.set(counted_here_, sum);
   }
 
   void step(const Slice<2>& slice, Index reach) {
@@ -226,7 +264,13 @@ class Showers : public ::testing::TestWithParam<int> {
         stage.period = draw(3, 15);
         stage.is_ended_by_review = draw(0, 1) == 0;
         if (stage.is_ended_by_review) stage.steps = stage.period * draw(1, 3);
+        for (Index listed = draw(0, 3), end = 0; listed > 0; --listed)
+          stage.reviews_at.push_back(end += draw(1, 6));
+        if (stage.is_ended_by_review && !stage.reviews_at.empty())
+          stage.steps += stage.reviews_at.back();
       }
+      stage.undoes = draw(0, 3) > 0;
+      if (draw(0, 1) == 0) stage.dear_row = draw(0, weather.grid.end[0]);
       steps += weather.stages.emplace_back(stage).steps;
     }
     for (Index count = draw(2, 5); count > 0; --count) {

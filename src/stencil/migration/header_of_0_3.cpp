@@ -32,7 +32,9 @@ SavedHeader take_header_of_0_3(Bytes& saved, const Reader& reader) {
   std::vector<Cuts::Cut> cuts = take_part<OldHeader>(saved).cuts;
   // One that was never placed cuts an empty box, and has no axis yet.
   for (Cuts::Cut& cut : cuts) cut.axis = std::max(cut.axis, reader.grid.first_axis);
-  header.plans = PlannerTree(reader.grid, holders, reader.rank, reader.stride_of_0_3, cuts).state();
+  Cuts all = Cuts::equal(reader.grid, holders);
+  all.restore({cuts, cuts});
+  header.plans = Planners(reader.grid, holders, reader.rank, reader.stride_of_0_3, all).state();
   return header;
 }
 

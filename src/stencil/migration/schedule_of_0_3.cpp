@@ -149,7 +149,7 @@ Schedule schedule_of_0_3(const Grid& grid, const Teams& teams, const StencilOpti
   }
   if (options.exchange_every && teams.pod_count() > 1) rhythm.leg_steps = *options.exchange_every;
   const Index stride = rhythm.leg_steps * grid.reach;
-  return {stride, [=](const AdvanceCall& call) {
+  return {stride, rhythm.leg_steps, [=](const AdvanceCall& call) {
             Rhythm reaching = rhythm;  // which is the same for all that those releases could ask
             reaching.leg_steps = std::max<Index>(stride / call.reach, 1);
             return reaching.course(call.steps, call.opening);

@@ -1,0 +1,84 @@
+#include "stencil/census.hpp"
+
+#include <numeric>
+
+#include "stencil/planners.hpp"
+
+namespace polder::stencil {
+namespace {
+
+// New cuts are expected to gain for so many steps.
+constexpr double kStepsOfGain = 500;
+
+// To send a cell, and to load its constants, takes as long as so many of its steps.
+constexpr double kStepsToMove = 8;
+
+// What a jump costs however little it moves, as the steps that ran ahead are undone.
+constexpr double kStepsForAJump = 20;
+
+// The planners soon mend a team whose work is up to so many times its due.
+constexpr double kMendedInGroup = 1.3;
+
+double sum(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
+
+// The work for each share, of the team or group that holds up all.
+double heaviest(const Teams& teams, std::span<const double> works, std::span<const double> shares) {
+  double most = 0;
+  for (std::size_t team = 0; team < teams.count(); ++team)
+    most = std::max(most, works[team] / shares[team] / kMendedInGroup);
+  const std::vector<std::size_t> starts = starts_of_groups(teams);
+  for (std::size_t at = 1; at < starts.size(); ++at) {
+    const std::size_t count = starts[at] - starts[at - 1];
+    most = std::max(most, sum(works.subspan(starts[at - 1], count)) /
+                              sum(shares.subspan(starts[at - 1], count)));
+  }
+  return most;
+}
+
+double most_cells_gained(const Grid& grid, const Recut& recut) {
+  Index most = 0;
+  for (auto from = recut.from.begin(); const Box3& box : recut.cuts.boxes(grid.bounds))
+    most = std::max(most, box.size() - overlap(box, *from++).size());
+  return static_cast<double>(most);
+}
+
+}  // namespace
+
+std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
+                              std::span<const Account> accounts, Need need) {
+  std::vector<LoadReport> reports;
+  std::vector<Box3> from;
+  std::vector<Load> loads;
+  std::vector<double> works;
+  for (const auto& [report, next] : accounts) {
+    const std::vector<Load> own = loads_of(grid, reports.emplace_back(report));
+    loads.insert(loads.end(), own.begin(), own.end());
+    works.push_back(work_of(own));
+    from.push_back(next);
+  }
+  const std::vector<double> shares = lasting_shares_from(reports);
+  const double due = sum(works) / sum(shares);
+  const double gain = (heaviest(teams, works, shares) - due) * kStepsOfGain - due * kStepsForAJump;
+  if (need == Need::kIfItPays && gain <= 0) return std::nullopt;
+
+  Recut recut{from, Cuts::between(grid, teams, from)};
+  recut.cuts.aim(grid.bounds, loads, shares, Cuts::Axes::kMayTurn);
+  recut.cuts.jump();
+  if (need == Need::kIfItPays && gain <= most_cells_gained(grid, recut) * kStepsToMove)
+    return std::nullopt;
+  return recut;
+}
+
+double CensusCalendar::ripeness(const Rhythm& rhythm, Index more_steps) const {
+  constexpr Index kMostDoublings = 20;
+  const Index supersteps = (Index{1} << std::min(censuses_, kMostDoublings)) / 2;
+  const Index gap = std::max<Index>(1, rhythm.steps * std::min(supersteps, rhythm.most));
+  return static_cast<double>(steps_ + more_steps) / static_cast<double>(gap);
+}
+
+void CensusCalendar::count_census() {
+  steps_ = 0;
+  ++censuses_;
+}
+
+}  // namespace polder::stencil

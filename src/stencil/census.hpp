@@ -1,0 +1,52 @@
+// Now and then all teams' reports are gathered, and make a map of the work in the whole grid. If it
+// pays, all cuts then jump at once to where that map puts them. Every captain comes to the same
+// cuts by itself. journal/stencil-census.md has the measurements.
+#pragma once
+
+#include <optional>
+
+#include "stencil/load_report.hpp"
+
+namespace polder::stencil {
+
+// What a team gives to a census.
+struct Account {
+  LoadReport report;
+  Box3 next;  // with which it begins the next leg
+  POLDER_FIELDS(report, next.begin.at, next.end.at)
+};
+
+struct Recut {
+  std::vector<Box3> from;  // by team
+  Cuts cuts;
+};
+
+enum class Need : bool { kIfItPays, kAlways };
+
+std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
+                              std::span<const Account> accounts, Need need);
+
+// Says when one is due. All workers keep it alike. The first ones soon follow each other, since the
+// machines' speeds are only just being learnt.
+class CensusCalendar {
+ public:
+  // The steps of a usual superstep, and how many of those may pass between two.
+  struct Rhythm {
+    Index steps = 1;
+    Index most = 1;
+  };
+
+  // The time since the last one, after so many more steps, as a share of the due gap.
+  double ripeness(const Rhythm& rhythm, Index more_steps) const;
+
+  void count_steps(Index steps) { steps_ += steps; }
+  void count_census();
+
+  POLDER_FIELDS(steps_, censuses_)
+
+ private:
+  Index steps_ = 0;  // since the last one
+  Index censuses_ = 0;
+};
+
+}  // namespace polder::stencil

@@ -70,7 +70,7 @@ std::string site_of_advance(const AdvanceCall& call, bool names_all, std::string
   std::string course =
       fmt::format("{}{}.{}.{}", kCourse, static_cast<int>(call.opening), call.reach, call.period);
   for (const Index end : call.reviews_at) course += fmt::format(",{}", end);
-  course += call.is_of_0_4 ? " of " : "/5 of ";
+  course += call.is_of_0_4 ? " of " : ";5 of ";
   return fmt::format("{}{}{}) at {}", names_all ? course : "", kAdvance, call.steps,
                      file.substr(file.rfind('/') + 1));
 }
@@ -91,7 +91,7 @@ std::optional<AdvanceCall> call_in(std::string_view site) {
   char dot = 0;
   words >> opening >> dot >> call.reach >> dot >> call.period;
   while (words.peek() == ',') words >> dot >> call.reviews_at.emplace_back();
-  call.is_of_0_4 = words.peek() != '/';
+  call.is_of_0_4 = words.peek() != ';';
   call.opening = static_cast<Opening>(opening);
   return call;
 }

@@ -72,7 +72,8 @@ std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
 double CensusCalendar::ripeness(const Rhythm& rhythm, Index more_steps) const {
   constexpr Index kMostDoublings = 20;
   const Index supersteps = (Index{1} << std::min(censuses_, kMostDoublings)) / 2;
-  const Index gap = std::max<Index>(1, rhythm.steps * std::min(supersteps, rhythm.most));
+  const Index gap =
+      std::max<Index>(1, rhythm.steps * std::clamp(supersteps, rhythm.least, rhythm.most));
   return static_cast<double>(steps_ + more_steps) / static_cast<double>(gap);
 }
 

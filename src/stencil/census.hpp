@@ -30,9 +30,10 @@ std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
 // machines' speeds are only just being learnt.
 class CensusCalendar {
  public:
-  // The steps of a usual superstep, and how many of those may pass between two.
+  // The steps of a usual superstep, and how many of those pass between two.
   struct Rhythm {
     Index steps = 1;
+    Index least = 0;
     Index most = 1;
   };
 

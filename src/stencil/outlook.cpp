@@ -33,10 +33,9 @@ bool ends_with_census(const Schedule& schedule, const Course& course, Index supe
                       const core::RawRules& rules, const CensusCalendar& calendar) {
   const std::vector<Leg> legs = course.legs_of(superstep);
   const Index steps = legs.back().end() - legs.front().first;
-  const double ripeness = calendar.ripeness(
-      {schedule.superstep_steps,
-       rules.rests || rules.cost ? kSuperstepsOfDriftingWork : kSuperstepsOfFixedWork},
-      steps);
+  const Index most = rules.rests || rules.cost ? kSuperstepsOfDriftingWork : kSuperstepsOfFixedWork;
+  const Index least = can_undo(rules) ? 0 : kSuperstepsOfDriftingWork;  // as nobody runs on past it
+  const double ripeness = calendar.ripeness({schedule.superstep_steps, least, most}, steps);
   const bool is_last = superstep + 1 == course.supersteps;
   if (is_last && rules.cost) return false;  // the next advance will open with one
   if (course.is_review(superstep)) return can_undo(rules) && ripeness >= kRipeAtReview;

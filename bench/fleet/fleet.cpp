@@ -217,7 +217,8 @@ class Fleet {
   Schedule schedule_ = plan_schedule(
       grid_, teams_,
       {.cell_time = std::chrono::nanoseconds(4), .exchange_every = options_.exchange_every});
-  World world_{options_, grid_.with_reach(options_.reach), schedule_.stride};
+  World world_{options_, grid_.with_reach(options_.reach), schedule_.stride,
+               schedule_.creep(options_.reach)};
   polder::core::RawRules rules_;
   CensusCalendar calendar_;
   std::deque<Member> members_;

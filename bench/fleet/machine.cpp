@@ -22,7 +22,7 @@ void Machine::work(double amount) {
 }
 
 void Machine::step_rim(const stencil::Move& move, Index steps) {
-  const auto& [options, grid, stride, land, lines] = world_;
+  const auto& [options, grid, stride, creep, land, lines] = world_;
   catch_up();
   const double pyramid = volume(move.box, steps);
   const Box3 kept = grid.inset(overlap(move.box, move.next), steps * grid.reach);
@@ -52,7 +52,7 @@ void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
   Box3 held = move.next;
   for (std::size_t at = 0; at < later.size() && room > 0; ++at) {
     base = overlap(held, grid.inset(base, steps == 0 ? 0 : (steps + 1) * grid.reach));
-    held = grid.inset(held, world_.stride);
+    held = grid.inset(held, world_.creep);
     steps = later[at].steps;
     const double more = std::min(std::max(volume(base, steps) - bank_[at], 0.0), room);
     bank_[at] += more;
@@ -65,7 +65,7 @@ void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
 }
 
 void Machine::receive(const stencil::Move& move, Index steps) {
-  const auto& [options, grid, stride, land, lines] = world_;
+  const auto& [options, grid, stride, creep, land, lines] = world_;
   const Index travel = steps * grid.reach;
   const auto gained = static_cast<double>(move.next.size() -
                                           overlap(move.next, grid.around(move.box, travel)).size());

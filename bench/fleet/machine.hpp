@@ -17,6 +17,7 @@ struct World {
   const Options& options;
   stencil::Grid grid;  // with the reach of the rules
   Index stride = 0;
+  Index creep = 0;
   Land land{options};
   std::vector<double> lines{0};  // when each came to count
 

@@ -32,12 +32,13 @@ CellOwner::Stint CellOwner::Stint::only(std::size_t leg) const {
           prospects.subspan(leg),
           {},
           leg + 1 == legs.size() ? census : nullptr,
-          opens_steps};
+          opens_steps,
+          creep};
 }
 
 CellOwner::Stint CellOwner::Stint::after(std::size_t leg) const {
-  return {step,       rules,  grid,       legs.subspan(leg + 1), prospects.subspan(leg + 1),
-          later_legs, census, opens_steps};
+  return {step,   rules,       grid, legs.subspan(leg + 1), prospects.subspan(leg + 1), later_legs,
+          census, opens_steps, creep};
 }
 
 CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams, int threads,
@@ -91,8 +92,9 @@ core::RawSlice CellOwner::own() {
 void CellOwner::run(const Stint& stint, void (LegRunner::*work)()) {
   if (!watches_reach_ || stint.rules.has_checked_views) return (LegRunner(*this, stint).*work)();
   ReachWatch watch(stint.grid, storage_, stint.rules);
-  const Stint watched{stint.step,      watch.rules(),    stint.grid,   stint.legs,
-                      stint.prospects, stint.later_legs, stint.census, stint.opens_steps};
+  const Stint watched{stint.step,   watch.rules(),     stint.grid,
+                      stint.legs,   stint.prospects,   stint.later_legs,
+                      stint.census, stint.opens_steps, stint.creep};
   (LegRunner(*this, watched).*work)();
   refuse_overreach(worker_, stint.grid, watch.overreach());
 }

@@ -24,6 +24,7 @@ class CellOwner {
     std::span<const Leg> later_legs;      // of the next superstep, if a team may run on into them
     CensusTaker* census = nullptr;        // if one rides on the last leg
     bool opens_steps = false;             // its legs have none, but fit the cuts to the first
+    Index creep = 0;  // no cut moves further in a leg that teams may run ahead into
 
     // That leg by itself, and the legs after it.
     Stint only(std::size_t leg) const;

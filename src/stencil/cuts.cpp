@@ -122,14 +122,14 @@ void Cuts::aim(const Box3& whole, const std::vector<Load>& loads, std::span<cons
 
 // A side at the grid's edge must stay there, as its team may have run ahead right up to it. So no
 // other goes there.
-void Cuts::creep(Index swing, Index stride) {
+void Cuts::creep(Index swing, Index most) {
   for (std::size_t part = 1; part < parts_; ++part) {
     const Cut& aim = state_.aims[part];
     Cut& cut = state_.cuts[part];
     const Index edge = grid_.bounds.end[cut.axis];
     if (cut.at <= 0 || cut.at >= edge) continue;
-    cut.at = std::clamp(std::clamp<Index>(aim.at + swing, 1, edge - 1), cut.at - stride,
-                        cut.at + stride);
+    cut.at =
+        std::clamp(std::clamp<Index>(aim.at + swing, 1, edge - 1), cut.at - most, cut.at + most);
   }
 }
 

@@ -51,9 +51,9 @@ class Cuts {
            Axes axes);
 
   // The first takes each cut to its aim. The second moves it toward `swing` beyond that, by at most
-  // `stride`, and cannot turn it.
+  // `most`, and cannot turn it.
   void jump() { state_.cuts = state_.aims; }
-  void creep(Index swing, Index stride);
+  void creep(Index swing, Index most);
 
   std::vector<Box3> boxes(const Box3& whole) const;  // by part. Some may be empty
 

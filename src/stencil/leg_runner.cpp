@@ -328,7 +328,7 @@ void LegRunner::start_running_ahead(const Box3& next) {
 }
 
 bool LegRunner::grow_a_pyramid(const Box3& next) {
-  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, owner_.stride_);
+  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, stint_.creep);
   if (!growth) return false;
   const auto& [at, base] = *growth;
   const Box3 old = std::exchange(pyramids_[at].base, base);

@@ -1,5 +1,7 @@
 #include "stencil/outlook.hpp"
 
+#include <utility>
+
 namespace polder::stencil {
 namespace {
 
@@ -17,15 +19,20 @@ Index next_with_legs(const Course& course, Index superstep) {
 
 bool can_undo(const core::RawRules& rules) { return rules.undo || !rules.settle_before; }
 
-// Of the next advance nothing is known.
-std::vector<Prospect> prospects_from(const Course& course, Index superstep, Index reach) {
+// Of the next advance nothing is known, and it may begin after any review. Its teams may count on
+// the least creep as they run ahead.
+std::vector<Prospect> prospects_from(const Schedule& schedule, const Course& course,
+                                     Index superstep, Index reach) {
   const std::size_t count = course.legs_of(superstep).size() + Planners::kMostLegsAhead;
   std::vector<Prospect> prospects;
-  for (; superstep < course.supersteps && prospects.size() < count;
-       superstep = next_with_legs(course, superstep)) {
-    for (const Leg& leg : course.legs_of(superstep)) prospects.push_back({leg.steps * reach});
+  Index creep = schedule.creep(reach);
+  while (superstep < course.supersteps && prospects.size() < count) {
+    for (const Leg& leg : course.legs_of(superstep))
+      prospects.push_back({leg.steps * reach, creep});
+    const Index next = next_with_legs(course, superstep);
+    if (next != std::exchange(superstep, next) + 1) creep = schedule.creep(0);
   }
-  prospects.resize(count, Prospect(prospects.back()));
+  prospects.resize(count, {prospects.back().travel, schedule.creep(0)});
   return prospects;
 }
 
@@ -58,7 +65,7 @@ Outlook outlook_from(const Schedule& schedule, const Course& course, Index super
   if (course.is_review(superstep)) {
     --superstep;
   } else {
-    outlook.prospects = prospects_from(course, superstep, reach);
+    outlook.prospects = prospects_from(schedule, course, superstep, reach);
   }
   const Index next = next_with_legs(course, superstep);
   if (may_run_on(rules) && (can_undo(rules) || !outlook.ends_with_census) &&

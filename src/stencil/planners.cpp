@@ -103,8 +103,8 @@ std::vector<Move> Planners::draft(const Prospect& prospect) {
       teams.aim(box, loads_from(grid_, known.reports, box), shares_from(known.reports),
                 Cuts::Axes::kStay);
     }
-    groups.creep(known.swing, stride_);
-    teams.creep(known.swing, stride_);
+    groups.creep(known.swing, prospect.creep);
+    teams.creep(known.swing, prospect.creep);
   }
   known.drafts.clear();
   for (const Box3& next : teams.boxes(groups.boxes(grid_.bounds)[group_])) {

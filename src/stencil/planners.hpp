@@ -26,6 +26,7 @@ namespace polder::stencil {
 // What the cuts may do in a leg to come.
 struct Prospect {
   Index travel = 0;  // of a change, in cells. The cuts swing so far, to and fro
+  Index creep = 0;   // how far each may move
   bool goes_to_equal_areas = false;
 };
 

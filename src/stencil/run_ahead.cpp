@@ -11,11 +11,11 @@ constexpr Index kPiecesInLeg = 6;
 }  // namespace
 
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride) {
+                                  const Box3& next, Index creep) {
   const Index piece = next.size() / kPiecesInLeg;
   const std::size_t axis = grid.first_axis;
   Box3 held = next;
-  for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, stride)) {
+  for (std::size_t at = 1; at < pyramids.size(); ++at, held = grid.inset(held, creep)) {
     // The edge of a top is its last stair, which must stay as it is.
     const Pyramid& below = pyramids[at - 1];
     const Index stairs = below.leg.steps == 0 ? 0 : below.leg.steps + 1;

@@ -33,7 +33,7 @@ struct Growth {
 // The next small piece of work, from the earliest leg that has any. The first pyramid is the
 // present leg's, and is whole. That leg ends with the box `next`.
 std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index stride);
+                                  const Box3& next, Index creep);
 
 // While it lives, a thread that has nothing else to do calls `find_work`, until that returns false.
 class IdleWork : private Task {

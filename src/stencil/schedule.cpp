@@ -1,6 +1,8 @@
 // journal/stencil-running-ahead.md has the measurements behind the constants.
 #include "stencil/schedule.hpp"
 
+#include <cmath>
+
 #include "stencil/cuts.hpp"
 #include "stencil/migration/plans_of_0_4.hpp"
 
@@ -11,7 +13,7 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Index kMostLegSteps = 256;
 
-// A longer one would hold up saves, and make a crash dearer.
+// These bound a leg, and the supersteps of a job that 0.4.0 or 40150740 began.
 constexpr Seconds kLongestSuperstep{1};
 constexpr Index kMostLegs = 16;
 
@@ -37,8 +39,16 @@ constexpr double kLagLoss = 0.25;
 // Where gaps take more of a leg than this, the cuts swing too far to share out the work evenly.
 constexpr double kWidestGaps = 0.2;
 
-// A longer stride lets the cuts follow sooner, and leaves less room to run ahead in.
 constexpr Index kStridesInBox = 12;
+
+// In a leg a cut may move so many times as far as a change travels. More lets the cuts follow
+// sooner, and leaves less room to run ahead in. journal/stencil-banks.md has the measurements.
+constexpr double kCreep = 1.25;
+
+// Teams run ahead to the end of the next superstep. So one lasts until a change has crossed this
+// part of a box, by when little of the box is left to run ahead in.
+constexpr Index kSuperstepsInBox = 6;
+constexpr Seconds kLongestBank{6};
 
 // Few machines give a team more cores than this, and workers cannot know it alike.
 constexpr int kExpectedCores = 2;
@@ -232,13 +242,27 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
   const Index least_stride = extents.empty() ? 0 : std::ranges::min(extents) / kStridesInBox;
   const Index stride = std::max(planned.leg_steps * grid.reach, least_stride);
 
+  const auto leg_steps = [=](Index reach) {
+    return extents.empty() ? planned.leg_steps
+                           : std::clamp<Index>(stride / reach, 1, planned.leg_steps);
+  };
+  const auto creep = [=](Index reach) {
+    const auto travel = [&](Index of) { return static_cast<double>(leg_steps(of) * of); };
+    const double most = std::max(travel(grid.reach), travel(std::max(reach, grid.reach)));
+    return std::min(stride, static_cast<Index>(std::ceil(kCreep * most)));
+  };
+  const auto cadence = [=](Index reach, bool is_of_0_4) {
+    const Index steps = leg_steps(reach);
+    if (is_given || extents.empty()) return Cadence{steps, planned.legs};
+    if (is_of_0_4) return Cadence{steps, std::min(planned.steps() / steps, kMostLegs)};
+    const Index bank = std::min(std::ranges::min(extents) / kSuperstepsInBox / reach,
+                                static_cast<Index>(std::min(kLongestBank / step_time, 1e9)));
+    return Cadence{steps, std::clamp(bank / steps, planned.legs, kMostLegs)};
+  };
+
   const auto course = [=](const AdvanceCall& call) {
     const auto& [steps, opening, reach, period, reviews_at, is_of_0_4] = call;
-    Cadence usual = planned;
-    if (!extents.empty() && usual.leg_steps * reach > stride) {
-      usual.leg_steps = std::max<Index>(stride / reach, 1);
-      if (!is_given) usual.legs = std::min(planned.steps() / usual.leg_steps, kMostLegs);
-    }
+    const Cadence usual = cadence(reach, is_of_0_4);
     const Cadence quick{best.leg_steps, is_of_0_4 || !has_peers ? old_legs : kQuickLegs};
     const bool starts_quickly =
         (opening == Opening::kBySpeed || opening == Opening::kByWorkAndSpeed) &&
@@ -255,7 +279,7 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
     const Index legs = is_of_0_4 ? old_legs : kLegsWithoutSteps;
     return joined({1, [=](Index) { return std::vector<Leg>(legs); }}, 0, found);
   };
-  return {stride, planned.steps(), course};
+  return {stride, cadence(grid.reach, false).steps(), course, creep};
 }
 
 }  // namespace polder::stencil

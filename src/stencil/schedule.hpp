@@ -50,6 +50,9 @@ struct Schedule {
   Index stride = 0;
   Index superstep_steps = 1;  // in a long advance
   std::function<Course(const AdvanceCall&)> without_reviews;
+  // How far a cut may move in a leg of an advance with that reach. It is least for a reach of 0,
+  // and at most the stride.
+  std::function<Index(Index reach)> creep = [stride = stride](Index) { return stride; };
 
   Course course(const AdvanceCall& call) const;
 };

@@ -237,7 +237,8 @@ class Stencil : public core::Stencil,
                                      outlook.prospects,
                                      outlook.later_legs,
                                      outlook.ends_with_census ? census() : nullptr,
-                                     !is_review && legs.back().end() == 0 && call.steps > 0};
+                                     !is_review && legs.back().end() == 0 && call.steps > 0,
+                                     planned.creep(call.reach)};
         if (!is_review) return take(at, stint);
         if (!review(at, stint))
           worker_.set_state(at.step, history_, core::bytes_of(advanced | kWasEnded), false);

@@ -144,9 +144,9 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
     for (int leg = 0; leg < 10; ++leg) {
       if (leg % 5 == 1) planners.take_census(wild, Need::kAlways);
       planners.expect_tiling();
-      planners.take_legs(1, {kStride}, wild);
+      planners.take_legs(1, {kStride, kStride}, wild);
     }
-    planners.take_legs(Planners::legs_ahead(teams), {kStride}, wild);
+    planners.take_legs(Planners::legs_ahead(teams), {kStride, kStride}, wild);
     for (std::size_t team = 0; team < teams.count(); ++team) {
       const Box3 sure = kGrid.inset(planners.move(team).box, kStride);
       EXPECT_EQ(overlap(planners.move(team).next, sure), sure);
@@ -160,7 +160,7 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
 
 TEST(Plan, LetsNoTeamHearFromManyOrSaveMuch) {
   Fleet planners(fleet(12));
-  planners.take_legs(8, {kStride}, kAllWet);
+  planners.take_legs(8, {kStride, kStride}, kAllWet);
   EXPECT_LE(planners.most_sources, 32);
   for (const Planners& member : planners.members) {
     const Planners::State state = member.state();
@@ -171,7 +171,7 @@ TEST(Plan, LetsNoTeamHearFromManyOrSaveMuch) {
 
 TEST(Plan, SendsEachEdgeOneWay) {
   Fleet planners(fleet(3));
-  planners.take_legs(8, {kStride}, kAllWet);
+  planners.take_legs(8, {kStride, kStride}, kAllWet);
   const Zones zones(kGrid, kStride);
   Index sent = 0;
   Index edges = 0;
@@ -203,7 +203,7 @@ TEST(Plan, SharesTheGridInProportionToTheSpeeds) {
 
 TEST(Plan, GivesMoreToATeamThatIsAhead) {
   Fleet planners(fleet(2, 1));
-  planners.take_legs(40, {}, [](std::size_t team, const Box3& box) {
+  planners.take_legs(40, {0, kStride}, [](std::size_t team, const Box3& box) {
     return wet(box, {1, team == 0 ? 3.0F : 0});
   });
   EXPECT_GT(planners.move(0).box.size(), planners.move(1).box.size() * 11 / 10);
@@ -233,7 +233,7 @@ TEST(Plan, GivesEachTeamAsMuchOfDearWorkAndKeepsItSo) {
     for (std::size_t team = 0; team < planners.members.size(); ++team)
       EXPECT_LT(work_in(planners.move(team).box, trench, 6, 1), 1.2 * due);
     EXPECT_FALSE(planners.take_census(report));
-    planners.take_legs(20, {10}, report);
+    planners.take_legs(20, {10, kStride}, report);
   }
 }
 
@@ -258,6 +258,18 @@ TEST(Schedule, KeepsLegsShortBesideSmallBoxes) {
   const Index steps = first_leg_steps(plan_schedule(grid, {6, 3, {0, 1, 2, 3, 4, 5}, true}, {}));
   EXPECT_GE(steps, 24);
   EXPECT_LE(steps, 40);
+}
+
+TEST(Schedule, LetsALargeBoxRunFarAheadWhateverTheNextAdvancesReach) {
+  const Schedule schedule =
+      plan_schedule(kGrid, fleet(3), {.cell_time = std::chrono::nanoseconds(4)});
+  const std::vector<Leg> legs = schedule.course({100'000}).legs_of(0);
+  EXPECT_GE(legs.back().end(), 300);  // of a side of about 2,400
+  EXPECT_LT(schedule.creep(1), 2 * legs.front().steps);
+  for (Index reach = 1; reach <= kMostReachOfRules; ++reach) {
+    EXPECT_GE(schedule.creep(reach), schedule.creep(0));
+    EXPECT_LE(schedule.creep(reach), schedule.stride);
+  }
 }
 
 TEST(Schedule, ExchangesAsRarelyAsTheProgramAsks) {

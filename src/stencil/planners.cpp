@@ -9,8 +9,9 @@
 namespace polder::stencil {
 namespace {
 
-// A group has about 16 teams, or up to twice as many if it is the only one.
-constexpr int kHalvingsInGroup = 4;
+// A group has up to 32 teams, or twice as many if it is the only one. Smaller ones even out speeds
+// less well, and larger ones let a stall spread sooner (journal/stencil-census.md).
+constexpr int kHalvingsInGroup = 5;
 
 }  // namespace
 

@@ -1,6 +1,6 @@
 // How the cuts follow the teams' speeds and work from leg to leg, with no barrier.
 //
-// The teams form groups of about 16, whose own boxes only swing until the grid is cut anew (see
+// The teams form groups of about 32, whose own boxes only swing until the grid is cut anew (see
 // census.hpp). Each group has a planner, which lives with its last team. Notes ride on the
 // exchanges, and go one hop in each leg. In every leg a planner:
 //

@@ -161,10 +161,10 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
 TEST(Plan, LetsNoTeamHearFromManyOrSaveMuch) {
   Fleet planners(fleet(12));
   planners.take_legs(8, {kStride, kStride}, kAllWet);
-  EXPECT_LE(planners.most_sources, 32);
+  EXPECT_LE(planners.most_sources, 48);
   for (const Planners& member : planners.members) {
     const Planners::State state = member.state();
-    EXPECT_LT(encode(state).header.size(), state.planner ? 20'000 : 1'500);
+    EXPECT_LT(encode(state).header.size(), state.planner ? 40'000 : 1'500);
   }
   EXPECT_LT(encode(planners.teams.pattern()).header.size(), 100);
 }
@@ -246,7 +246,7 @@ TEST(Plan, CutsAnewForAGroupThatHasBecomeSlowButNotForOneTeam) {
   };
   Fleet planners(fleet(3));
   EXPECT_FALSE(planners.take_census(slow_before(1, 0.8F)));
-  EXPECT_TRUE(planners.take_census(slow_before(12, 0.8F)));
+  EXPECT_TRUE(planners.take_census(slow_before(24, 0.8F)));
 }
 
 Index first_leg_steps(const Schedule& schedule) {

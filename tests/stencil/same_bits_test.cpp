@@ -452,7 +452,7 @@ TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
   Blots blots = draw_blots(false);
   blots.grid = hull(blots.grid, {{}, {1, 200, 200}});
   blots.advances = {draw(30, 50)};
-  Hub hub(GetParam() % 4 == 0 ? "7x5" : "2x2");
+  Hub hub(GetParam() % 4 == 0 ? "13x5" : "2x2");
   const auto cell_time = std::chrono::nanoseconds(draw(50, 200) * 1'000'000) *
                          std::ssize(hub.seat_starts) / blots.grid.size();
   const Program program = [&](Job& job) { Divided<2>(job, blots, {cell_time}).run(); };

@@ -299,8 +299,7 @@ class Showers : public ::testing::TestWithParam<int> {
 };
 
 TEST_P(Showers, GiveThePlainLoopsBitsThroughReplaysAndResumes) {
-  constexpr std::array kShapes{"3",   "2x3",  "4x3",
-                               "9x4", "17x2", "6x7"};  // three have many planners
+  constexpr std::array kShapes{"3", "2x3", "4x3", "5x4", "11x6", "23x3"};  // two have many planners
   const Weather weather = draw_weather();
   const std::vector expected{undivided(weather)};
   std::unique_ptr<Hub> hub = draw_seats(kShapes.at(pick(kShapes)));

@@ -264,7 +264,7 @@ TEST(Schedule, LetsALargeBoxRunFarAheadWhateverTheNextAdvancesReach) {
   const Schedule schedule =
       plan_schedule(kGrid, fleet(3), {.cell_time = std::chrono::nanoseconds(4)});
   const std::vector<Leg> legs = schedule.course({100'000}).legs_of(0);
-  EXPECT_GE(legs.back().end(), 300);  // of a side of about 2,400
+  EXPECT_GE(legs.back().end(), 200);  // in boxes that are about 1,400 wide
   EXPECT_LT(schedule.creep(1), 2 * legs.front().steps);
   for (Index reach = 1; reach <= kMostReachOfRules; ++reach) {
     EXPECT_GE(schedule.creep(reach), schedule.creep(0));

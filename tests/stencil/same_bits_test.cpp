@@ -470,7 +470,7 @@ INSTANTIATE_TEST_SUITE_P(WithLinks, ManyLegs, seeds_from(kFirstSeedWithLinks, 4)
 INSTANTIATE_TEST_SUITE_P(Periodic, ManyLegs, seeds_from(kFirstPeriodicSeed, 4));
 
 // Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
-// over 10 steps, which would take a second.
+// over 15 steps, in which a change crosses a sixth of a box.
 void run_past_a_paused_neighbour(bool settles) {
   std::atomic<bool> has_run_on = false;
   const auto hub = run_and_replay("2x1", [&](Job& job) {
@@ -480,15 +480,15 @@ void run_past_a_paused_neighbour(bool settles) {
     Rules<2> rules;
     rules.kernel = [&, rank = job.rank()](const Slice<2>& slice) {
       if (rank == 1) has_run_on.wait(false);
-      if (slice.step() == 10 && !has_run_on.exchange(true)) has_run_on.notify_all();
+      if (slice.step() == 15 && !has_run_on.exchange(true)) has_run_on.notify_all();
       slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
     };
     if (settles) {
       rules.settle_before = [](const Step& step, Index end) {
-        EXPECT_LE(end, 10 * (step.number() + 1));
+        EXPECT_LE(end, 15 * (step.number() + 1));
       };
     }
-    grid.advance(30, rules);
+    grid.advance(45, rules);
     for (const Step& step : job.once()) {
       const Slice<2> own = grid.own(step);
       Index sum = 0;
@@ -497,7 +497,7 @@ void run_past_a_paused_neighbour(bool settles) {
     }
     if (job.rank() == 0) job.print(std::to_string(job.get(total)));
   });
-  EXPECT_EQ(hub->lines, std::vector<std::string>{"600000"});
+  EXPECT_EQ(hub->lines, std::vector<std::string>{"900000"});
   EXPECT_GE(index(hub->workers[0].saves.back().position[kJobLevel].superstep), 4);
 }
 

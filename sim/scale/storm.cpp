@@ -29,8 +29,12 @@ class Logbook : public Observer {
     const std::size_t pod = (5 + 3 * nth) % pods.size();
     const PodView& view = pods[pod].view;
     if (view.seats.empty()) return;
-    const std::array<std::vector<Member>, 3> victims{
-        {{view.seats.at(20)}, {leader_of(view)}, {view.seats.at(40), view.seats.at(41)}}};
+    const std::vector<Member> officers = machines_by_office(view);
+    const std::vector<std::vector<Member>> victims{
+        {view.seats.at(20)},
+        {officers.at(0)},
+        {view.seats.at(40), view.seats.at(41)},
+        {officers.at(0), officers.at(1), view.seats.at(10)}};
     for (const Member& victim : victims.at(nth % victims.size())) {
       if (!world_.agent(victim.id).is_alive()) continue;
       crashed_[victim.id] = crashed_pods_[static_cast<Pod>(pod)] = world_.clock.now();

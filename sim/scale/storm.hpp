@@ -14,8 +14,8 @@ struct Storm {
   std::uint64_t seed = 1;
   Duration message_cpu = 200us;
   bool has_slow_cores = true;  // one in 150, and at least one, is three times as slow
-  // From 30 s on, one silent crash comes every 3 s: of a member, a leader, two neighbours, and so
-  // on.
+  // From 30 s on, one silent crash comes every 3 s: of a member, a leader, two neighbours, and a
+  // leader with a deputy and a member, in turn.
   std::size_t crashes = 0;
 };
 

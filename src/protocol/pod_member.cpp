@@ -201,7 +201,7 @@ void PodMember::receive(Letter letter) {
             context_.stirred = true;
           },
           [&](Overdue& tip) {
-            if (term_->leader) term_->failure_detector.look_into(tip);
+            term_->failure_detector.look_into(tip);
             context_.stirred = true;
           },
           [](auto&) {}},

@@ -26,12 +26,12 @@ TEST(LargePods, KeepThePromises) {
 
 // Before pods had rings, such a fleet evicted 75 live machines, and never stepped.
 TEST(CrowdedHosts, EvictOnlyWhoHasCrashedAndThatWithinASecond) {
-  const StormReport report = run_storm({.machines = 256, .has_slow_cores = false, .crashes = 3});
+  const StormReport report = run_storm({.machines = 256, .has_slow_cores = false, .crashes = 4});
   EXPECT_EQ(report.evicted_alive, 0);
   EXPECT_TRUE(report.all_step);
   EXPECT_EQ(report.ending, "");
-  EXPECT_THAT(report.evictions, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Lt(1s))));
-  EXPECT_THAT(report.restarts, testing::SizeIs(3));
+  EXPECT_THAT(report.evictions, testing::AllOf(testing::SizeIs(7), testing::Each(testing::Lt(1s))));
+  EXPECT_THAT(report.restarts, testing::SizeIs(4));
 }
 
 // Two pods of 24 with no spare, whose steps take about 4 ms.

@@ -62,8 +62,9 @@ FailureDetector::FailureDetector(Context& context, Pod pod, const Ring& ring)
       began_(context.now) {
   const std::size_t place =
       std::ranges::find(machines_, context.self.id, &Member::id) - machines_.begin();
-  watched_ = place == 0 ? std::vector(machines_.begin() + 1, machines_.end())
-                        : std::vector{machines_.front()};
+  leads_ = place == 0;
+  watched_ =
+      leads_ ? std::vector(machines_.begin() + 1, machines_.end()) : std::vector{machines_.front()};
   // The leader's lease allows for the slack of a report, and its answer may be as old again.
   if (place > kDeputies && place < machines_.size())
     reserve_ = wake_time(context.settings) + kHeartbeat * place + 2 * ring.slack(context.self.id);
@@ -77,14 +78,18 @@ Duration FailureDetector::grace_for_first_word() const {
                   kWakeTimesAtStartUp * wake_time(settings));
 }
 
+// After a tip, the ward has a heartbeat in which to answer before it is a suspect.
+Time FailureDetector::silent_since_by(Time tip) const {
+  return tip + kHeartbeat - suspicious_silence(context_.settings);
+}
+
 Duration FailureDetector::silence(const Member& member) const {
   const std::optional<Time> heard = context_.post.last_heard(member.id);
   const bool is_awake = heard && *heard + 2 * kKeepAwake > began_;
   const Time since = is_awake ? std::max(*heard, began_) : began_ + grace_for_first_word();
-  // After a tip, the ward has a heartbeat in which to answer before it is a suspect.
   Time due = since + ring_.slack(member.id);
   if (const auto tip = tips_.find(member.id); tip != tips_.end() && tip->second > since)
-    due = std::clamp(tip->second + kHeartbeat - suspicious_silence(context_.settings), since, due);
+    due = std::clamp(silent_since_by(tip->second), since, due);
   return context_.now - due - reserve_ - leniency_;
 }
 
@@ -115,9 +120,13 @@ std::vector<Member> FailureDetector::think(bool is_starting) {
   for (const Member& member : watched_) {
     if (!is_suspect(member)) {
       acquit(member);
-    } else if (convicts(member)) {
+    } else if (convicts(member, silence(member))) {
       convicted.push_back(member);
     }
+  }
+  if (!leads_) {
+    const std::vector<Member> companions = try_companions();
+    if (!convicted.empty()) convicted.insert(convicted.end(), companions.begin(), companions.end());
   }
   // A ring's guardians notice one crash of several machines at different times. One view serves
   // all.
@@ -128,14 +137,31 @@ std::vector<Member> FailureDetector::think(bool is_starting) {
   return convicted;
 }
 
+// While the leader is a suspect, a deputy also tries those of whom it has had tips. They may go
+// only along with the leader, whose lease theirs cannot outlast.
+std::vector<Member> FailureDetector::try_companions() {
+  std::vector<Member> convicted;
+  for (const auto& [id, tip] : tips_) {
+    const Member& ward = *std::ranges::find(machines_, id, &Member::id);
+    const std::optional<Time> heard = context_.post.last_heard(id);
+    const bool is_unanswered = heard && *heard<tip&& * heard + 2 * kKeepAwake> tip;
+    if (!is_unanswered || !cases_.contains(machines_.front().id)) {
+      cases_.erase(id);
+    } else if (convicts(ward, context_.now - std::max(*heard, silent_since_by(tip)) - leniency_)) {
+      convicted.push_back(ward);
+    }
+  }
+  return convicted;
+}
+
 std::vector<Member> FailureDetector::suspects() const {
   std::vector<Member> suspects;
-  std::ranges::copy_if(watched_, std::back_inserter(suspects),
+  std::ranges::copy_if(machines_, std::back_inserter(suspects),
                        [&](const Member& member) { return cases_.contains(member.id); });
   return suspects;
 }
 
-bool FailureDetector::convicts(const Member& suspect) {
+bool FailureDetector::convicts(const Member& suspect, Duration silent_for) {
   Case& trial = cases_[suspect.id];
   trial.heard = context_.post.last_heard(suspect.id);
   const std::vector<Member> asked = witnesses(context_, pod_, suspect);
@@ -145,7 +171,7 @@ bool FailureDetector::convicts(const Member& suspect) {
   }
   const bool is_confirmed = trial.confirmed && context_.now - *trial.confirmed <= kLapse;
   return (is_confirmed || asked.empty()) &&
-         (context_.post.is_gone(suspect.id) || silence(suspect) >= context_.settings.dead_after);
+         (context_.post.is_gone(suspect.id) || silent_for >= context_.settings.dead_after);
 }
 
 // In a large fleet, near misses tell how much room the limit has.
@@ -165,8 +191,10 @@ void FailureDetector::confirm(const AlsoSilent& word) {
 }
 
 void FailureDetector::look_into(const Overdue& tip) {
-  const auto ward = std::ranges::find(watched_, tip.ward, &Member::id);
-  if (ward == watched_.end()) return;
+  const auto ward = std::ranges::find(machines_, tip.ward, &Member::id);
+  if (ward == machines_.end() || ward == machines_.begin()) return;
+  // The leader's witnesses are the deputies. A deputy's may all have cold links to the ward.
+  if (!leads_) confirm({tip.ward});
   Time& tipped = tips_[tip.ward];
   if (tipped <= context_.post.last_heard(tip.ward).value_or(Time())) tipped = context_.now;
   context_.post.ask(*ward, Pulse{});

@@ -36,8 +36,10 @@ class FailureDetector {
   Duration grace_for_first_word() const;
   Duration silence(const Member& member) const;  // that counts against it
   bool is_suspect(const Member& member) const;
+  Time silent_since_by(Time tip) const;
+  std::vector<Member> try_companions();
   void keep_links_awake();
-  bool convicts(const Member& suspect);
+  bool convicts(const Member& suspect, Duration silent_for);
   void acquit(const Member& member);
 
   Context& context_;
@@ -45,6 +47,7 @@ class FailureDetector {
   const Ring& ring_;
   std::vector<Member> machines_;
   std::vector<Member> watched_;
+  bool leads_ = false;
   Time began_;
   Duration reserve_{};  // how long it leaves the leader to the deputies
   Duration leniency_{};

@@ -1,5 +1,7 @@
 #include "protocol/membership/ring.hpp"
 
+#include <ranges>
+
 namespace polder {
 namespace {
 
@@ -26,17 +28,16 @@ Duration repeat_gap(const PodView& view) {
 }
 
 Ring::Ring(Context& context, Pod pod)
-    : context_(context),
-      leader_(context.roster->leader(pod)),
-      gap_(repeat_gap(context.roster->view(pod))),
-      began_(context.now) {
+    : context_(context), gap_(repeat_gap(context.roster->view(pod))), began_(context.now) {
   if (!has_ring(context.roster->view(pod))) return;
   const std::vector<Member> machines = machines_by_office(context.roster->view(pod));
-  for (std::size_t place = 1 + kDeputies; place < machines.size(); ++place) {
+  std::ranges::copy(machines | std::views::take(1 + kDeputies), std::back_inserter(officers_));
+  // The deputies have guardians too, in case one is lost along with the leader.
+  for (std::size_t place = 1; place < machines.size(); ++place) {
     const Member& ward = machines[place];
     const Member& guardian = guardian_of(context, pod, ward);
     if (guardian.id == ward.id) continue;
-    members_.insert(ward.id);
+    if (place > kDeputies) members_.insert(ward.id);
     if (guardian.id == context.self.id) wards_.push_back(ward);
     if (ward.id == context.self.id) guardian_ = guardian;
   }
@@ -56,7 +57,10 @@ void Ring::think() {
   const auto is_due = [&](const Member& ward) { return is_overdue(ward, {}); };
   if (std::ranges::none_of(wards_, is_due) || !tipping_.allows(context_.now, kPulseGap)) return;
   for (const Member& ward : wards_) {
-    if (is_due(ward)) context_.post.send(leader_, Overdue{ward.id});
+    if (!is_due(ward)) continue;
+    for (const Member& officer : officers_) {
+      if (officer.id != ward.id) context_.post.send(officer, Overdue{ward.id});
+    }
   }
 }
 

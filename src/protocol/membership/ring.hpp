@@ -1,7 +1,7 @@
 // A leader that heard all members of a large pod at every heartbeat would be the first to fall
 // behind, and be evicted for it. So there only the deputies report that often. The others form a
 // ring: they report news at once and the rest now and then, and each pulses a guardian, which tells
-// the leader if that stops. See journal/storm-of-leaders.md.
+// the officers if that stops. See journal/storm-of-leaders.md.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -45,9 +45,9 @@ class Ring {
   bool is_overdue(const Member& ward, Duration from_now) const;
 
   Context& context_;
-  Member leader_;
   Duration gap_;
   Time began_;
+  std::vector<Member> officers_;
   std::set<MachineId> members_;
   std::optional<Member> guardian_;
   std::vector<Member> wards_;

@@ -340,7 +340,7 @@ struct AlsoSilent {
   POLDER_FIELDS(suspect)
 };
 
-// From a guardian to its leader.
+// From a guardian to its leader and the deputies.
 struct Overdue {
   MachineId ward{};
   POLDER_FIELDS(ward)

@@ -18,6 +18,11 @@ constexpr int kWakeTimesAtStartUp = 3;
 // A large job's hosts are busiest while all its workers start, and there is no work to lose yet.
 constexpr Duration kLeniencyAtStart = 2s;
 
+// A leader that misses more reports than this, of which no guardian knows, has most likely fallen
+// behind. Trials would put it further behind, so they wait.
+constexpr int kMostLateReports = 2;
+constexpr Duration kSelfDoubt = 3s;
+
 // A link counts as awake for two of these after a message.
 constexpr Duration kKeepAwake = 10s;
 
@@ -78,6 +83,11 @@ Duration FailureDetector::grace_for_first_word() const {
                   kWakeTimesAtStartUp * wake_time(settings));
 }
 
+bool FailureDetector::has_tip(MachineId id) const {
+  const auto tip = tips_.find(id);
+  return tip != tips_.end() && tip->second > context_.post.last_heard(id).value_or(Time());
+}
+
 // After a tip, the ward has a heartbeat in which to answer before it is a suspect.
 Time FailureDetector::silent_since_by(Time tip) const {
   return tip + kHeartbeat - suspicious_silence(context_.settings);
@@ -116,9 +126,16 @@ std::vector<Member> FailureDetector::think(bool is_starting) {
   const PodView& view = context_.roster->view(pod_);
   leniency_ = is_starting && has_ring(view) && view.number == ViewNumber{} ? kLeniencyAtStart : 0s;
   keep_links_awake();
+  const auto is_only_late = [&](const Member& member) {
+    return ring_.includes(member.id) && !has_tip(member.id) && !context_.post.is_gone(member.id) &&
+           is_suspect(member) && silence(member) < kSelfDoubt;
+  };
+  const bool doubts_itself = std::ranges::count_if(watched_, is_only_late) > kMostLateReports;
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
-    if (!is_suspect(member)) {
+    if (doubts_itself && is_only_late(member)) {
+      cases_.erase(member.id);
+    } else if (!is_suspect(member)) {
       acquit(member);
     } else if (convicts(member, silence(member))) {
       convicted.push_back(member);
@@ -144,7 +161,7 @@ std::vector<Member> FailureDetector::try_companions() {
   for (const auto& [id, tip] : tips_) {
     const Member& ward = *std::ranges::find(machines_, id, &Member::id);
     const std::optional<Time> heard = context_.post.last_heard(id);
-    const bool is_unanswered = heard && *heard<tip&& * heard + 2 * kKeepAwake> tip;
+    const bool is_unanswered = has_tip(id) && heard && tip - *heard < 2 * kKeepAwake;
     if (!is_unanswered || !cases_.contains(machines_.front().id)) {
       cases_.erase(id);
     } else if (convicts(ward, context_.now - std::max(*heard, silent_since_by(tip)) - leniency_)) {
@@ -195,8 +212,7 @@ void FailureDetector::look_into(const Overdue& tip) {
   if (ward == machines_.end() || ward == machines_.begin()) return;
   // The leader's witnesses are the deputies. A deputy's may all have cold links to the ward.
   if (!leads_) confirm({tip.ward});
-  Time& tipped = tips_[tip.ward];
-  if (tipped <= context_.post.last_heard(tip.ward).value_or(Time())) tipped = context_.now;
+  if (!has_tip(tip.ward)) tips_[tip.ward] = context_.now;
   context_.post.ask(*ward, Pulse{});
 }
 
@@ -211,9 +227,12 @@ void Witness::receive(const Contact& accuser, const Probe& probe) {
 void Witness::think() {
   std::erase_if(errands_,
                 [&](const auto& entry) { return context_.now - entry.second.renewed > kLapse; });
+  // The leader of a ring may be a suspect only because it has too many messages.
+  const bool has_rings = context_.seating.machine_count(Pod{0}) > kLargestPodWithoutRing;
+  const Duration gap = has_rings ? 3 * kPatience : kPatience;
   for (auto& [key, errand] : errands_) {
     const MachineId suspect = errand.suspect.id;
-    if (errand.asking.allows(context_.now, kPatience)) context_.post.ask(errand.suspect, Pulse{});
+    if (errand.asking.allows(context_.now, gap)) context_.post.ask(errand.suspect, Pulse{});
     const bool silent = context_.now >= errand.due && !context_.post.heard_within(suspect, kTrial);
     if ((silent || context_.post.is_gone(suspect)) &&
         errand.answering.allows(context_.now, kHeartbeat)) {

@@ -36,6 +36,7 @@ class FailureDetector {
   Duration grace_for_first_word() const;
   Duration silence(const Member& member) const;  // that counts against it
   bool is_suspect(const Member& member) const;
+  bool has_tip(MachineId id) const;  // that it has not answered
   Time silent_since_by(Time tip) const;
   std::vector<Member> try_companions();
   void keep_links_awake();

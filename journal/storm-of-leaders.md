@@ -28,7 +28,7 @@ A leader of 64 handled 1,000 messages and 1 MB a second, and the hosts' tunnels 
 
 | command | what it does |
 |---|---|
-| `polder-sim --scale N --storm 200 --crashes 3` | Nine agents share a core, a message costs 200 µs, tunnels wake in up to 2.5 s, and full queues drop packets. One core in 150 is three times as slow |
+| `polder-sim --scale N --storm 200 --crashes 4` | Nine agents share a core, a message costs 200 µs, tunnels wake in up to 2.5 s, and full queues drop packets. One core in 150 is three times as slow |
 | `polder-sim --scale N --roles` | counts each role's messages and bytes, by kind |
 | `polder-sim --seed 2000000000000` | random schedules with pods of 17 to 64, where a message costs 5 to 60 µs |
 
@@ -69,3 +69,62 @@ Things that we got wrong at first:
 - **Two neighbours took 0.7 and 1.5 s to be evicted.** Their guardians noticed at different times, and the first view began the second case afresh. A leader now waits up to 250 ms for its other open cases.
 - **A recovery took a whole gap longer.** Members heard of the view before their leader, which dropped their reports. They now wait for its call.
 - **The new schedules showed an old gap in the judge of links.** It tries one link at a time. Between a case that lapsed and the next, another link's wait could pass the cut-off and halt the job. That moment now counts as mending.
+- **Then a leader and its deputy took 0.9 and 4 s,** as the second deputy's witnesses had cold links. The deputies now get the tips too, and evict with a leader those who were lost along with it: 0.7 to 0.8 s for three.
+- **A train of 200 ms pauses ended leases.** The ring's beats went by the clock that leaves pauses out, and leases by the real one.
+- **Fewer messages were not enough for real TCP.** Orders of 3.6 KB took three segments, and a leader still passed 1,300 a second. A member now hears only of the holders of the seats that it holds.
+
+## Offices
+
+A view names its leader and deputies, and they keep their offices while they keep a seat. A lost leader's goes to the deputy that proposes the view, since that one is known to live.
+The root must fill the first seat, where the job's lines arrive, so its heir trades seats with the spare. Parting the root from that seat would have changed the barrier, the printer and the archive.
+
+A leader can also lose only its office:
+
+| when | how | cost |
+|---|---|---|
+| the quickest quarter of its members' round trips take 100 ms more than the least, or it is slow and there is no spare | a planned move at a save | a restart, and no rollback |
+| it falls silent within 10 s of a near miss | a deputy's view, which evicts nobody | a rollback, which a stencil's seats outlast, but for the two that the root and its heir trade. If it has really crashed, a second view |
+
+The median round trip would be the plainer measure. But it is also high where most hosts are crowded, and every pod would then restart in turn for nothing.
+A handover with no restart at all would need terms apart from views. Orders, logs of observed values and the pod's rounds all go by the view's number, so we did not build it.
+
+## Load that a suspicion adds
+
+An overloaded leader missed dozens of reports at once, and tried each member before four witnesses. The deputies' witnesses meanwhile asked the leader 160 times a second.
+A leader that misses more than two reports with no tip now waits 3 s, and witnesses ask a third as often.
+
+One longer limit stayed. Until all of a ring's first workers have begun their rounds, a machine gets 2 s more. A real first leader was evicted in that time, in one run of ten.
+
+## Gains
+
+These are for the crowded rig, in the order of the work. Nearly all that is left is on the core that is three times as slow.
+
+| after | evicted alive at 1,024, seeds 1 and 2 | all step, s | a leader's messages and KB a second: stepping; waiting |
+|---|---|---|---|
+| nothing | 68, 35 | never | 1,204 and 1,860; 1,100 and 1,173 |
+| the ring, and rarer repeats and questions | 1, 1 | 18, 16 | 586 and 1,067; 447 and 603 |
+| smaller orders, fewer bulletins | 1, 1 | 14, 20 | 575 and 619; 343 and 316 |
+| offices, and the longer first limit | 1, 1 | 13, 19 | the same |
+| less load from suspicions | 1, 1 | 13, 19 | |
+| a silent leader loses only its office | 0, 1 | 13, 19 | |
+
+With the first three and the succession in place, we took each change out by itself. These are seeds 1 to 3 at 256 machines, where the old code evicted 75.
+
+| without | evicted alive | all step, s | a crashed leader's pod restarts after, s |
+|---|---|---|---|
+| nothing | 1, 0, 0 | 13, 14, 12 | 0.9, 0.9, 0.8 |
+| the ring | 21, 6, 8 | never, 26, 28 | 1.1, 0.8, 0.9 |
+| rarer views and testimonies | 1, 1, 0 | 12, 17, 12 | 0.9, 0.9, 0.9 |
+| the barrier's rarer questions | 1, 1, 1 | 13, 16, 19 | 0.8, 0.9, 0.9 |
+| smaller orders and fewer bulletins | 0, 2, 0 | 12, 15, 13 | 0.9, 0.8, 0.8 |
+| a deputy's succession | 2, 0, 1 | 12, 14, 12 | 3.8, 3.1, 1.4 |
+
+So the ring ends the storm, and the succession shortens a recovery. The rest is within the noise of three seeds here, and shows only in the counts. While the job waits, the barrier's rarer questions take an inner seat from 1,016 messages a second to 115.
+With four crashes at 256 machines, the lighter suspicions took the live evictions of seeds 1 to 4 from three to one.
+
+## What is left
+
+- **The goal of 300 messages a second is missed** for the root and the leaders. A save takes about ten rounds of orders and reports with all members, and a leader with eight children trades 60 to 100 bulletins a second.
+- A machine that crashes along with its partner, or before their link has woken, is missed only by its reports, after up to 1.3 s.
+- A host that stalls for a whole second cannot be told from a crash within a second.
+- None of this has run on real machines.

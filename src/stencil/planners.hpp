@@ -33,25 +33,26 @@ struct Prospect {
 // The first team of each group, and then the end. Saves rest on them.
 std::vector<std::size_t> starts_of_groups(const Teams& teams);
 
-// One team's part of them.
+using Draft = std::vector<Move>;  // of a group's teams
+
+struct SavedPlanner {
+  Cuts::State groups;  // between all of them
+  Cuts::State teams;   // of its own
+  Draft drafts;        // its own last one, and then the others'
+  Index swing = 0;     // of those
+  std::vector<LoadReport> reports;
+  POLDER_FIELDS(groups, teams, drafts, swing, reports)
+};
+
+// One team's part of the planners.
 class Planners {
  public:
-  using Draft = std::vector<Move>;  // of a group's teams
   using Note = std::variant<LoadReport, Itinerary, Draft>;
 
   // Of one leg. Both are by rank, and without this team.
   struct Post {
     std::map<int, std::vector<Note>> notes;
     std::set<int> sources;
-  };
-
-  struct SavedPlanner {
-    Cuts::State groups;  // between all of them
-    Cuts::State teams;   // of its own
-    Draft drafts;        // its own last one, and then the others'
-    Index swing = 0;     // of those
-    std::vector<LoadReport> reports;
-    POLDER_FIELDS(groups, teams, drafts, swing, reports)
   };
 
   // What a save holds.

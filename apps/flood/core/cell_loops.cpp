@@ -17,6 +17,7 @@ HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
 constexpr auto kGrain = static_cast<float>(scheme::kGrain);
+constexpr Index kRowsAhead = 2;  // of a plane that a loop is the first to read in a step
 
 HWY_INLINE Vector grain_scale(Vector depth) {
   return from_bits(bits(max(depth, scheme::kGrainScale)) & scheme::kExponentBits).values;
@@ -34,6 +35,7 @@ std::int64_t AddRain(const std::int32_t* before, const std::int32_t* grains,
     float* const depths = depth.at(row, columns.first);
     auto sum = hn::Zero(whole);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      __builtin_prefetch(beds + at + kRowsAhead * bed.stride);
       const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
       const auto size = hn::ConvertTo(
           whole, grain_scale(lanes.keep(load(depths + at))) * all(1 / scheme::kGrainScale));
@@ -120,6 +122,7 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
     float* const greatest = peaks.greatest_depth.at(row, columns.first);
     float* const arrival = peaks.arrival_time.at(row, columns.first);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      __builtin_prefetch(greatest + at + kRowsAhead * peaks.greatest_depth.stride);
       const Vector now = lanes.read(depths + at);
       const Vector peak = lanes.read(greatest + at);
       if (hn::AllFalse(Wide(), now > peak)) return;

@@ -182,12 +182,20 @@ Window deep_part(const scheme::Coefficients& step, const Plane<const float>& dep
 
 ShortSteps::ShortSteps(const Window& cells) : cells_(cells) {
   thread_local std::vector<float> memory;
-  memory.assign(kLineCells + margin_of(cells) + kPlanes * room_for(cells), 0);
-  free_ = &memory[kLineCells - lane_of(memory.data()) + margin_of(cells)];
+  memory.resize(std::max<Index>(std::ssize(memory),
+                                kLineCells + margin_of(cells) + kPlanes * room_for(cells)));
+  free_ = std::fill_n(&memory[kLineCells - lane_of(memory.data())], margin_of(cells), 0.0F);
   water_ = Water::from([&](std::size_t) { return new_plane(); });
 }
 
+Plane<float> ShortSteps::zeros() {
+  const Plane<float> plane = new_plane();
+  std::fill_n(plane.data, cells_.size(), 0.0F);
+  return plane;
+}
+
 Plane<float> ShortSteps::new_plane() {
+  std::fill(free_ + cells_.size(), free_ + room_for(cells_), 0.0F);
   return {std::exchange(free_, free_ + room_for(cells_)), cells_};
 }
 
@@ -204,15 +212,17 @@ void ShortSteps::take(const scheme::Coefficients& step, const Forcing& forcing,
                       copy_of(ground.bed),
                       copy_of(old.depth),
                       {copy_of(old.east), copy_of(old.south)},
+                      zeros(),
                       new_plane(),
+                      {zeros(), zeros()},
                       new_plane(),
-                      {new_plane(), new_plane()},
-                      new_plane(),
-                      {new_plane(), new_plane()}};
+                      {zeros(), zeros()}};
   forcing.for_each_held(ground, cells_,
                         [&](Index row, Index column) { *planes.is_held.at(row, column) = 1; });
-  for (Index row = cells_.top; row < cells_.bottom; ++row)
+  for (Index row = cells_.top; row < cells_.bottom; ++row) {
+    *planes.has_west.at(row, cells_.left) = 0;
     std::fill_n(planes.has_west.at(row, cells_.left + 1), cells_.columns() - 1, 1.0F);
+  }
   HWY_DYNAMIC_DISPATCH(Correct)(step, planes, barred);
 }
 

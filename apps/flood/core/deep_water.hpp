@@ -32,7 +32,7 @@ class ShortSteps {
 
   explicit ShortSteps(const Window& cells);
 
-  // To be set to what the scheme makes of the old water.
+  // All of it is to be set, to what the scheme makes of the old water.
   const Water& water() const { return water_; }
 
   // Corrects its faces. A face is right if it lies at least one cell less than the count of short
@@ -42,7 +42,8 @@ class ShortSteps {
             const WaterView& old, std::span<const CellFace> barred);
 
  private:
-  Plane<float> new_plane();
+  Plane<float> new_plane();  // only its margin is set
+  Plane<float> zeros();
 
   Window cells_;
   float* free_;

@@ -78,15 +78,13 @@ Things that we got wrong at first:
 A view names its leader and deputies, and they keep their offices while they keep a seat. A lost leader's goes to the deputy that proposes the view, since that one is known to live.
 The root must fill the first seat, where the job's lines arrive, so its heir trades seats with the spare. Parting the root from that seat would have changed the barrier, the printer and the archive.
 
-A leader can also lose only its office:
-
-| when | how | cost |
-|---|---|---|
-| the quickest quarter of its members' round trips take 100 ms more than the least, or it is slow and there is no spare | a planned move at a save | a restart, and no rollback |
-| it falls silent within 10 s of a near miss | a deputy's view, which evicts nobody | a rollback, which a stencil's seats outlast, but for the two that the root and its heir trade. If it has really crashed, a second view |
+A leader hands over by itself if the quickest quarter of its members' round trips take 100 ms more than the least, or if it is slow and there is no spare. That is a planned move at a save, so it costs a restart and no rollback.
 
 The median round trip would be the plainer measure. But it is also high where most hosts are crowded, and every pod would then restart in turn for nothing.
 A handover with no restart at all would need terms apart from views. Orders, logs of observed values and the pod's rounds all go by the view's number, so we did not build it.
+
+**Tried, and taken out: a leader that falls silent within 10 s of a near miss loses only its office.** It saved one of the two live leaders that the rig still evicted at 1,024 machines.
+But a busy leader has near misses, and may then really crash. With real agents that happened in three runs of ten, and cost a second view and 0.9 s. A crash must be noticed within a second, so the code is only [a patch](storm-of-leaders-near-miss.patch).
 
 ## Load that a suspicion adds
 
@@ -106,7 +104,6 @@ These are for the crowded rig, in the order of the work. Nearly all that is left
 | smaller orders, fewer bulletins | 1, 1 | 14, 20 | 575 and 619; 343 and 316 |
 | offices, and the longer first limit | 1, 1 | 13, 19 | the same |
 | less load from suspicions | 1, 1 | 13, 19 | |
-| a silent leader loses only its office | 0, 1 | 13, 19 | |
 
 With the first three and the succession in place, we took each change out by itself. These are seeds 1 to 3 at 256 machines, where the old code evicted 75.
 

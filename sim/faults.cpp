@@ -114,8 +114,6 @@ void Faults::slow_down(Agent& victim) {
 }
 
 bool Faults::inflict_on_machines(FaultKind kind, Agent& victim) {
-  const bool comes_close_first =
-      kind == kFreeze && world_.weather.message_cpu > 0us && world_.random.percent(70);
   const Agents victims = kind == kCrashInEveryPod ? one_in_every_pod(victim)
                          : kind == kCrash         ? domain_of(victim)
                                                   : Agents{&victim};
@@ -123,11 +121,8 @@ bool Faults::inflict_on_machines(FaultKind kind, Agent& victim) {
   lost_one_at_start_ = !ledger_.plan();
   const Duration length = world_.random.between(300ms, world_.settings.cut_off / 2);
   if (kind == kFreeze) {
-    // After a near miss, the leader of a ring loses only its office.
-    const Duration later = comes_close_first ? 600ms : 0ms;
-    ail(victim, later + length);
-    victim.pause(comes_close_first ? 500ms : length);
-    if (comes_close_first) victim.after(later, [&victim, length] { victim.pause(length); });
+    ail(victim, length);
+    victim.pause(length);
   } else if (kind == kCutMachine) {
     ail(victim, length);
     cut(victims, length);

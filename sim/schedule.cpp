@@ -184,9 +184,7 @@ class Schedule : Observer {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (note->text.find(" is sick") != std::string::npos)
       ++coverage_["moved a sick machine's seats"];
-    if (note->text.ends_with("a deputy leads"))
-      ++coverage_[note->kind == "slow" ? "a slow leader gave up its office"
-                                       : "a silent leader lost only its office"];
+    if (note->text.ends_with("a deputy leads")) ++coverage_["a slow leader gave up its office"];
     if (note->text.find(" gives way") != std::string::npos)
       ++coverage_["one end of a broken link gave way"];
     const bool resumes = note->kind == "plan" && note->numbers.at("superstep") > 0;

@@ -62,12 +62,11 @@ void PodMember::note_new_view(Pod pod) {
 
 // A planned view starts where all stand. And a drill kills one worker to see the whole pod replay.
 void PodMember::suspend_or_stop_workers() {
-  const bool has_lost_a_machine_or_leader =
-      !view().fault.empty() && (!view().evicted.empty() || view().swap.is_of_the_lead);
+  const bool has_lost_a_machine = !view().fault.empty() && !view().evicted.empty();
   const auto is_still_own = [&](const auto& entry) {
     return context_.roster->occupant(entry.first).id == context_.self.id;
   };
-  if (!has_lost_a_machine_or_leader || !context_.decisions.has_stencil ||
+  if (!has_lost_a_machine || !context_.decisions.has_stencil ||
       (term_ && term_->needs_all_to_replay))
     return stop_workers();
   if (!std::ranges::all_of(workers_by_seat_, is_still_own) || triage_.has_a_symptom() ||
@@ -598,12 +597,6 @@ void PodMember::change_view_if_needed() {
   if (term_->has_orders && orders_.standing.released) view_changer.release_former_members();
   const std::vector<Member> lost =
       term_->failure_detector.think(position() == context_.directory.origin(pod_).position);
-  if (context_.settings.protect && term_->failure_detector.is_only_an_overloaded_leader(lost)) {
-    return view_changer.propose(
-        {.fault = fmt::format("{} fell silent again, so a deputy leads", names_of(lost)),
-         .swap = Swap{.in_a_row = view().swap.in_a_row, .is_of_the_lead = true}},
-        base);
-  }
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
     if (context_.settings.protect)

@@ -84,21 +84,6 @@ TEST_F(TwoRings, TakeTheLeadFromLeadersThatFallBehindWithNoRollback) {
   EXPECT_EQ(notes_["rollback"], 0);
 }
 
-TEST_F(TwoRings, TakeOnlyTheLeadFromALeaderThatFallsSilentAgain) {
-  world_.weather.round = 100ms;
-  const std::array before{view(0), view(1)};
-  for (const Duration stall : {500ms, 1000ms}) {
-    for (const PodView& first : before) world_.agent(leader_of(first).id).pause(stall);
-    run_for(3s);
-  }
-  for (const std::size_t pod : {0, 1}) {
-    EXPECT_NE(leader_of(view(pod)), leader_of(before.at(pod)));
-    EXPECT_TRUE(std::ranges::is_permutation(view(pod).seats, before.at(pod).seats));
-    EXPECT_TRUE(pods_of(world_).at(pod).is_protected);
-  }
-  EXPECT_EQ(notes_["view"], 4);
-}
-
 TEST_F(TwoRings, LeaveTheLeadAloneWhenManyMembersLag) {
   world_.weather.round = 100ms;
   const PodView first = view(1);

@@ -23,8 +23,6 @@ constexpr Duration kLeniencyAtStart = 2s;
 constexpr int kMostLateReports = 2;
 constexpr Duration kSelfDoubt = 3s;
 
-constexpr Duration kNearMissLapses = 10s;
-
 // A link counts as awake for two of these after a message.
 constexpr Duration kKeepAwake = 10s;
 
@@ -173,11 +171,6 @@ std::vector<Member> FailureDetector::try_companions() {
   return convicted;
 }
 
-bool FailureDetector::is_only_an_overloaded_leader(const std::vector<Member>& convicted) const {
-  return convicted.size() == 1 && !context_.post.is_gone(convicted.front().id) &&
-         leader_acquitted_ && context_.now - *leader_acquitted_ < kNearMissLapses;
-}
-
 std::vector<Member> FailureDetector::suspects() const {
   std::vector<Member> suspects;
   std::ranges::copy_if(machines_, std::back_inserter(suspects),
@@ -202,7 +195,6 @@ bool FailureDetector::convicts(const Member& suspect, Duration silent_for) {
 void FailureDetector::acquit(const Member& member) {
   const auto closed = cases_.extract(member.id);
   if (!closed || !closed.mapped().heard || !has_ring(context_.roster->view(pod_))) return;
-  if (member.id == machines_.front().id) leader_acquitted_ = context_.now;
   const std::int64_t silent_ms = (context_.now - *closed.mapped().heard) / 1ms;
   context_.emit(effect::Note{"silence",
                              fmt::format("{} was silent for {} ms", member.name, silent_ms),

@@ -19,9 +19,6 @@ class FailureDetector {
 
   // The machines that should be evicted. `is_starting` until all workers have begun their rounds.
   std::vector<Member> think(bool is_starting = false);
-  // Whether those are only a ring's leader that has lately come close to that, and spoken again. It
-  // is then likelier to be overloaded than dead.
-  bool is_only_an_overloaded_leader(const std::vector<Member>& convicted) const;
   std::vector<Member> suspects() const;
   // Whether nobody's silence can become suspicious within a turn at ease.
   bool is_at_ease() const;
@@ -55,7 +52,6 @@ class FailureDetector {
   Time began_;
   Duration reserve_{};  // how long it leaves the leader to the deputies
   Duration leniency_{};
-  std::optional<Time> leader_acquitted_;
   Throttle keeping_awake_;
   ConditionTimer gathering_;
   std::map<MachineId, Time> tips_;  // the first since each was last heard

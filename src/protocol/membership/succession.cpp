@@ -11,9 +11,7 @@ void pass_on_offices(const PodView& view, MachineId proposer, Pod pod, PodView& 
     std::ranges::stable_partition(line, [&](const Member& member) { return member.id == id; });
   };
   if (next.swap.is_of_the_lead) {
-    const MachineId former = line.front().id;
     std::ranges::rotate(line, line.begin() + 1);
-    if (proposer != former) put_first(proposer);
   } else if (!includes(next.seats, line.front().id)) {
     put_first(proposer);
   } else if (pod == Pod{0}) {

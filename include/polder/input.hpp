@@ -20,8 +20,12 @@ class InputInParts {
     std::span<const std::byte> content;  // as read, or as decoded
   };
 
+  // The job keeps a copy of a small file, in each save. That is of no use for a tile of a mosaic
+  // which is too large to copy whole.
+  enum class Copy : std::uint8_t { kIfSmall, kNever };
+
   // Make it before the file is opened.
-  explicit InputInParts(std::filesystem::path path);
+  explicit InputInParts(std::filesystem::path path, Copy copy = Copy::kIfSmall);
 
   // Call it before the content is used. It ends the job if any worker has ever read other content
   // for one of these parts, or if a part is new to the job and the file has changed since.

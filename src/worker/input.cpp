@@ -18,9 +18,9 @@ namespace {
 using input_socket::Act;
 
 std::string tell_agent(Act act, const std::filesystem::path& path,
-                       std::span<const input_socket::Part> parts = {}) {
+                       std::span<const input_socket::Part> parts = {}, int flags = O_RDONLY) {
   input_socket::Path answer{};
-  if (input_socket::ask(act, AT_FDCWD, local_path(path).c_str(), answer, parts) != nullptr)
+  if (input_socket::ask(act, AT_FDCWD, local_path(path).c_str(), {flags}, answer, parts) != nullptr)
     return answer.data();
   throw UsageError(
       "cannot check input '" + path.string() +
@@ -37,8 +37,9 @@ std::string worker::version_of_input(const std::filesystem::path& path) {
 
 void declare_input(const std::filesystem::path& path) { tell_agent(Act::kDeclare, path); }
 
-InputInParts::InputInParts(std::filesystem::path path) : path_(std::move(path)) {
-  tell_agent(Act::kDeclareInParts, path_);
+InputInParts::InputInParts(std::filesystem::path path, Copy copy) : path_(std::move(path)) {
+  tell_agent(Act::kDeclareInParts, path_, {},
+             copy == Copy::kNever ? input_socket::kUncopied : O_RDONLY);
 }
 
 void InputInParts::check(std::span<const Part> parts) const {

@@ -14,6 +14,9 @@ namespace {
 
 constexpr Window kAll{0, 0, 2'000'000'000, 2'000'000'000};
 
+// As plain floats they take all the room that a job has for copies of its inputs.
+constexpr Index kMostCopiedCells = 1 << 22;
+
 void require_heights(GDALDataset& tile, const Heights& heights, const RasterFile& file) {
   const OGRSpatialReference* crs = tile.GetSpatialRef();
   RasterFile unstated = file;
@@ -58,6 +61,7 @@ Mosaic::Mosaic(GDALDataset& dataset)
   char** description = dataset.GetMetadata("xml:VRT");
   is_virtual_ = description != nullptr || dataset.GetDriverName() == std::string_view("GTI");
   if (description == nullptr) return;
+  is_large_ = Index{dataset.GetRasterXSize()} * dataset.GetRasterYSize() > kMostCopiedCells;
   const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
   const CPLXMLNode& band = *CPLGetXMLNode(root.get(), "VRTRasterBand");
   is_plain_ = is_plain_band(band);
@@ -116,7 +120,7 @@ void Mosaic::require(const Heights* heights, const Window& window, const RasterF
       // Reading the mosaic reports a tile that is missing.
       const GDALDatasetUniquePtr dataset(GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER));
       if (!dataset || dataset->GetRasterCount() == 0) continue;
-      declare_files_of(*dataset);
+      declare_files_of(*dataset, is_large_ ? 0 : kMostFilesAtOnce);
       refuse_if_incomplete(*dataset);
       if (has_signed_bytes(*dataset) && !has_signed_bytes_) {
         refuse(file.path,
@@ -128,6 +132,7 @@ void Mosaic::require(const Heights* heights, const Window& window, const RasterF
         require_heights(*dataset, *heights, file);
       }
       tile.inner = std::make_unique<Mosaic>(*dataset);
+      tile.inner->is_large_ |= is_large_;
     }
     if (tile.is_warped) {
       tile.inner->require(own_heights, kAll, file);

@@ -24,6 +24,9 @@ class Mosaic {
   // Whether it does no more than lay them over each other, cell for cell.
   bool is_plain() const { return is_plain_; }
 
+  // Whether its tiles are too much for the job to keep copies of.
+  bool is_large() const { return is_large_; }
+
   // Whether GDAL makes its cells from those of other rasters.
   bool is_virtual() const { return is_virtual_; }
   // Whether it says that any of these cells are more than copies of a file's.
@@ -39,6 +42,7 @@ class Mosaic {
   std::vector<Window> resampled_;
   bool is_virtual_ = false;
   bool is_plain_ = false;
+  bool is_large_ = false;
   double scale_;
   bool has_signed_bytes_;
 };

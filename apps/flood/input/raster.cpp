@@ -69,7 +69,8 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       mosaic_(*band_.dataset),
       takes_turns_(band.has_value() || !suits_threads(band_)) {
   // Listing them would look for each tile.
-  if (mosaic_.tiles().size() <= kMostFilesAtOnce) declare_files_of(*band_.dataset);
+  if (mosaic_.tiles().size() <= kMostFilesAtOnce)
+    declare_files_of(*band_.dataset, mosaic_.is_large() ? 1 : kMostFilesAtOnce);
   band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;

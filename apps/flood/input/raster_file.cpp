@@ -117,14 +117,16 @@ void read_xyz_labels(GDALDataset& dataset) {
 }  // namespace
 
 // The job copies those that are small, and a finished one runs again if any has changed.
-void declare_files_of(GDALDataset& dataset) {
+void declare_files_of(GDALDataset& dataset, int most_copied) {
+  using enum polder::InputInParts::Copy;
   const CPLStringList all(dataset.GetFileList());
   for (int index = 0; index < (all.size() <= kMostFilesAtOnce ? all.size() : 1); ++index) {
     // Merely looking at a raster in QGIS adds statistics and overviews beside it.
     const std::string file = all[index];
     if (file.ends_with(".aux.xml") || file.ends_with(".ovr")) continue;
     // GDAL itself reads a virtual raster's source such as /vsizip/tiles.zip/a.tif.
-    if (polder::refusal_of_address(file).empty()) polder::InputInParts{file};
+    if (polder::refusal_of_address(file).empty())
+      polder::InputInParts{file, index < most_copied ? kIfSmall : kNever};
   }
 }
 

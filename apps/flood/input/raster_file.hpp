@@ -72,9 +72,11 @@ StoredBand open_dataset(const RasterFile& file);  // only the dataset, of a file
 // would take the wrong columns of a list.
 void refuse_if_incomplete(GDALDataset& dataset);
 
-// Tells the job of its file and side files. Of many tiles, each is told of when it is first read.
-void declare_files_of(GDALDataset& dataset);
 inline constexpr int kMostFilesAtOnce = 64;
+
+// Tells the job of its file and side files. Of many tiles, each is told of when it is first read.
+// The job may keep copies of the first `most_copied`.
+void declare_files_of(GDALDataset& dataset, int most_copied = kMostFilesAtOnce);
 
 // GDAL before 3.7 reads those as if they had no sign.
 bool has_signed_bytes(GDALDataset& dataset);

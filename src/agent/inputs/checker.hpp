@@ -74,7 +74,7 @@ class Checker {
  private:
   const Record* find(const std::string& name) const;
   void note(const std::string& name, Record record);
-  void note_input(const std::string& name, const FileStamp& stamp, bool in_parts);
+  void note_input(const std::string& name, const FileStamp& stamp, bool in_parts, bool may_copy);
   void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,

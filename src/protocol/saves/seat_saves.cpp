@@ -5,6 +5,16 @@
 #include "model/codec.hpp"
 
 namespace polder {
+namespace {
+
+// Each worker's state has the agent's one copy of the inputs, which is held and sent only once.
+std::uint64_t size_without_repeats(Blob pieces) {
+  std::ranges::sort(pieces);
+  pieces.erase(std::ranges::unique(pieces).begin(), pieces.end());
+  return size_of(pieces);
+}
+
+}  // namespace
 
 void SeatSaves::stop() {
   ordered_.clear();
@@ -74,7 +84,7 @@ std::optional<Image> SeatSaves::collect(Rank rank, from_worker::Saved saved) {
   Image image = std::move(forming_.extract(saved.point).mapped());
   log_.attach_to(image);
   taken_.push_back(image.save);
-  save_bytes_ = size_of(encode(image).attachments);
+  save_bytes_ = size_without_repeats(encode(image).attachments);
   return image;
 }
 

@@ -1,0 +1,26 @@
+"""What a save holds of a forecast's files. The land is dry, so its cells take no room."""
+
+import numpy as np
+import pytest
+from osgeo import gdal
+
+from flood_scenarios import CELL, NORTH, WEST, write_raster
+from local_cluster import program
+
+SIDE = 500
+TILE_BYTES = 8 * SIDE * SIDE
+
+
+@pytest.mark.parametrize("tiles, copies", [(2, 2), (17, 0)])
+def test_tiles_are_saved_once_and_only_of_a_small_mosaic(tmp_path, start_job, tiles, copies):
+    paths = [str(tmp_path / f"{number}.tif") for number in range(tiles)]
+    for number, path in enumerate(paths):
+        heights = np.random.default_rng(number).random((SIDE, SIDE))
+        write_raster(path, heights, (WEST + number * SIDE * CELL, CELL, 0, NORTH, 0, -CELL))
+    gdal.BuildVRT(str(tmp_path / "dem.vrt"), paths).FlushCache()
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text('terrain = "dem.vrt"\nmanning = 0.04\nduration = 5\n')
+    job = start_job("--shape 2x4 --local 2 --save-every job=1", program("polder-flood"), scenario)
+    assert job.finish().status == 0, job.stderr
+    largest = max(event["bytes"] for event in job.events() if event["kind"] == "save")
+    assert round(largest / TILE_BYTES) == copies

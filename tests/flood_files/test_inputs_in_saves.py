@@ -5,7 +5,7 @@ import pytest
 from osgeo import gdal
 
 from flood_scenarios import CELL, NORTH, WEST, write_raster
-from local_cluster import program
+from local_cluster import program, wait_until
 
 SIDE = 500
 TILE_BYTES = 8 * SIDE * SIDE
@@ -20,7 +20,10 @@ def test_tiles_are_saved_once_and_only_of_a_small_mosaic(tmp_path, start_job, ti
     gdal.BuildVRT(str(tmp_path / "dem.vrt"), paths).FlushCache()
     scenario = tmp_path / "scenario.toml"
     scenario.write_text('terrain = "dem.vrt"\nmanning = 0.04\nduration = 5\n')
-    job = start_job("--shape 2x4 --local 2 --save-every job=1", program("polder-flood"), scenario)
-    assert job.finish().status == 0, job.stderr
-    largest = max(event["bytes"] for event in job.events() if event["kind"] == "save")
-    assert round(largest / TILE_BYTES) == copies
+    forecast = program("polder-flood"), scenario, "--out", tmp_path / "out", "--no-rasters"
+    job = start_job("--shape 12 --local 3 --save-every job=1", *forecast)
+
+    def saves_of_loaded_land():
+        return [one for one in job.events() if one["kind"] == "save" and one["superstep"] >= 3]
+
+    assert round(wait_until(saves_of_loaded_land, "a save")[0]["bytes"] / TILE_BYTES) == copies

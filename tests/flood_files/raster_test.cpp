@@ -8,6 +8,7 @@
 #include <random>
 
 #include "core/parallel.hpp"
+#include "input/float_blocks.hpp"
 #include "input/gap_filling.hpp"
 #include "scratch_folder.hpp"
 
@@ -18,11 +19,11 @@ constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 
 class Rasters : public ScratchFolder {
  protected:
-  void write_tiff(const std::string& name, GDALDataType type, int side,
-                  std::vector<double> values) {
+  void write_tiff(const std::string& name, GDALDataType type, int side, std::vector<double> values,
+                  CSLConstList options = nullptr) {
     start_gdal();
     const GDALDatasetUniquePtr tiff(GetGDALDriverManager()->GetDriverByName("GTiff")->Create(
-        (folder_ / name).c_str(), side, side, 1, type, nullptr));
+        (folder_ / name).c_str(), side, side, 1, type, const_cast<char**>(options)));
     std::array<double, 6> transform{0, 1, 0, 0, 0, -1};
     tiff->SetGeoTransform(transform.data());
     ASSERT_EQ(tiff->GetRasterBand(1)->RasterIO(GF_Write, 0, 0, side, side, values.data(), side,
@@ -80,6 +81,42 @@ TEST_F(Rasters, AMosaicReadFromItsTilesHasTheBitsThatGdalGives) {
         std::ranges::equal(std::as_bytes(std::span(plain)), std::as_bytes(std::span(by_gdal))))
         << seed;
   }
+}
+
+TEST_F(Rasters, FloatsThatBypassLibtiffKeepTheirBits) {
+  start_gdal();
+  std::mt19937_64 draw(1);
+  const auto one_of = [&](std::vector<const char*> all) { return all[draw() % all.size()]; };
+  int bypassed = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    const int side = 17 + static_cast<int>(draw() % 90);
+    const std::vector<const char*> options{"COMPRESS=DEFLATE",
+                                           "BLOCKXSIZE=32",
+                                           "BLOCKYSIZE=16",
+                                           "SPARSE_OK=YES",
+                                           one_of({"TILED=YES", "TILED=NO"}),
+                                           one_of({"PREDICTOR=3", "PREDICTOR=3", "PREDICTOR=1"}),
+                                           one_of({"ENDIANNESS=BIG", "ENDIANNESS=LITTLE"}),
+                                           one_of({"NBITS=32", "NBITS=32", "NBITS=16"}),
+                                           nullptr};
+    std::vector<double> values(static_cast<std::size_t>(side) * side);
+    for (double& value : std::span(values).subspan(draw() % values.size()))
+      value = std::bit_cast<float>(static_cast<std::uint32_t>(draw()));
+    write_tiff("0.tif", GDT_Float32, side, values, options.data());
+    const auto read = [&](bool preloads) {
+      const GDALDatasetUniquePtr tiff(GDALDataset::Open((folder_ / "0.tif").c_str()));
+      const GIntBig cached = GDALGetCacheUsed64();
+      if (preloads) FloatBlocks(*tiff).preload({3, 5, side, side});
+      bypassed += GDALGetCacheUsed64() > cached ? 1 : 0;
+      std::vector<std::uint32_t> bits(values.size());
+      EXPECT_EQ(tiff->GetRasterBand(1)->RasterIO(GF_Read, 0, 0, side, side, bits.data(), side, side,
+                                                 GDT_Float32, 0, 0, nullptr),
+                CE_None);
+      return bits;
+    };
+    ASSERT_EQ(read(true), read(false)) << trial;
+  }
+  EXPECT_GT(bypassed, 50);
 }
 
 TEST_F(Rasters, AWideMosaicThatIsOpenedInPartsHasTheBitsOfTheWhole) {

@@ -1,6 +1,7 @@
 #include "input/decoder.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "core/parallel.hpp"
@@ -66,10 +67,12 @@ bool blank(std::span<double> values, double nodata) {
   }
   const double share = std::abs(nodata) > 1e30 ? 1 - 1e-9 : 1e-5;  // there, its sums overflow
   const double reach = share * std::abs(nodata);
-  const auto is_sure = [=](double value) {
-    return std::abs(value - nodata) >= reach || value == nodata;
-  };
-  if (!std::ranges::all_of(values, is_sure)) return false;
+  std::uint64_t doubts = 0;  // in this form the compiler makes vectors of it
+  for (const double value : values) {
+    const double distance = value == nodata ? HUGE_VAL : std::abs(value - nodata);
+    doubts |= std::bit_cast<std::uint64_t>(distance >= reach ? 0.0 : 1.0);
+  }
+  if (doubts != 0) return false;
   for (double& value : values) value = value == nodata ? kMissing : value;
   return true;
 }
@@ -181,13 +184,14 @@ std::optional<Decoder::Values> Decoder::from_tiles(const Window& stored) {
   for (const Mosaic::Tile& tile : mosaic_.tiles()) {
     const Window part = tile.cells & stored;
     if (part.empty()) continue;
-    GDALRasterBand* const band = open(tile);
-    if (band == nullptr ||
-        (tile.nodata && !is_same(as_cell(band->GetRasterDataType(), *tile.nodata), nodata_)))
+    auto& [same, dataset, blocks] = open(tile);
+    if (!blocks ||
+        (tile.nodata && !is_same(as_cell(values_.GetRasterDataType(), *tile.nodata), nodata_)))
       return std::nullopt;
     const Window source =
         part.shifted(tile.source.top - tile.cells.top, tile.source.left - tile.cells.left);
-    Values own = cells_of<double>(*band, GDT_Float64, source, file_.path);
+    blocks->preload(source);
+    Values own = cells_of<double>(*dataset->GetRasterBand(1), GDT_Float64, source, file_.path);
     if (!blank(own, nodata_.value_or(kMissing))) return std::nullopt;
     const bool is_clear = tile.nodata.has_value();  // so an earlier tile shows through
     for (Index row = part.top; row < part.bottom; ++row) {
@@ -201,22 +205,21 @@ std::optional<Decoder::Values> Decoder::from_tiles(const Window& stored) {
   return values;
 }
 
-// Null unless its cells go into the mosaic as they are.
-GDALRasterBand* Decoder::open(const Mosaic::Tile& tile) {
-  auto found = std::ranges::find(open_tiles_, &tile, [](const auto& one) { return one.first; });
-  if (found == open_tiles_.end()) {
-    if (open_tiles_.size() == kMostOpenTiles) open_tiles_.pop_back();
-    const std::array<const char*, 2> drivers{"GTiff", nullptr};
-    open_tiles_.emplace_front(&tile,
-                              GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER, drivers.data()));
-    found = open_tiles_.begin();
+Decoder::OpenTile& Decoder::open(const Mosaic::Tile& tile) {
+  const auto found = std::ranges::find(open_tiles_, &tile, &OpenTile::tile);
+  if (found != open_tiles_.end()) return *found;
+  if (open_tiles_.size() == kMostOpenTiles) open_tiles_.pop_back();
+  const std::array<const char*, 2> drivers{"GTiff", nullptr};
+  GDALDataset* const dataset = GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER, drivers.data());
+  open_tiles_.push_front({&tile, GDALDatasetUniquePtr(dataset)});
+  if (dataset != nullptr) {
+    GDALRasterBand& band = *dataset->GetRasterBand(1);
+    const Window cells{0, 0, band.GetYSize(), band.GetXSize()};
+    if (band.GetRasterDataType() == values_.GetRasterDataType() &&
+        (tile.source & cells) == tile.source)
+      open_tiles_.front().blocks.emplace(*dataset);
   }
-  if (!found->second) return nullptr;
-  GDALRasterBand* const band = found->second->GetRasterBand(1);
-  const Window cells{0, 0, band->GetYSize(), band->GetXSize()};
-  const bool fits = band->GetRasterDataType() == values_.GetRasterDataType() &&
-                    (tile.source & cells) == tile.source;
-  return fits ? band : nullptr;
+  return open_tiles_.front();
 }
 
 }  // namespace flood

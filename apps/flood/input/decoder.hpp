@@ -3,6 +3,7 @@
 #include <list>
 
 #include "input/checked_blocks.hpp"
+#include "input/float_blocks.hpp"
 #include "input/mosaic.hpp"
 
 namespace flood {
@@ -26,7 +27,12 @@ class Decoder {
   Values in_fixed_windows(const Window& stored);
   Values through_gdal(const Window& stored);
   std::optional<Values> from_tiles(const Window& stored);
-  GDALRasterBand* open(const Mosaic::Tile& tile);
+  struct OpenTile {
+    const Mosaic::Tile* tile;
+    GDALDatasetUniquePtr dataset;
+    std::optional<FloatBlocks> blocks{};  // if its cells go into the mosaic as they are
+  };
+  OpenTile& open(const Mosaic::Tile& tile);
 
   const RasterFile& file_;
   const StoredBand& band_;
@@ -37,7 +43,7 @@ class Decoder {
   bool has_plain_mask_ = false;                // it hides that value and no other
   std::optional<GDALDatasetUniquePtr> cover_;  // of a VRT, once it is needed
   GDALDatasetUniquePtr mended_;                // likewise, if it needs that
-  std::list<std::pair<const Mosaic::Tile*, GDALDatasetUniquePtr>> open_tiles_;  // the latest first
+  std::list<OpenTile> open_tiles_;             // the latest first
 };
 
 }  // namespace flood

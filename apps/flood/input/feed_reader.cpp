@@ -102,10 +102,11 @@ class LiveSeries {
 };
 
 // A run that has refused a shorter duration needs more of the file than the scenario has asked for.
-std::function<Series(double, double)> fixed_series(const std::function<Series(double until)>& read,
+std::function<Series(double, double)> fixed_series(const Series& series,
+                                                   const std::function<void(double until)>& read,
                                                    double until) {
-  return [read, until, series = read(until), refusal = std::pair(0.0, std::string())](
-             double, double duration) mutable {
+  return [read, until, series, refusal = std::pair(0.0, std::string())](double,
+                                                                        double duration) mutable {
     if (duration > until && duration != refusal.first) {
       try {
         read(duration);
@@ -191,16 +192,28 @@ Series FeedReader::series(const Section& section, const Quantity& quantity,
                     double now, double duration) mutable { return adjust(live(now, duration)); };
     feed.is_live = true;
   } else {
-    polder::declare_input(file.path);
+    const auto finish = [adjust, &quantity, place = section.place(key)](const Series& rows) {
+      return adjust(checked(rows, quantity, place));
+    };
     feed.read = fixed_series(
-        [=, &quantity, from = problem_.start_time, place = section.place(key)](double until) {
-          return adjust(checked(read_series(file, quantity, until, from), quantity, place));
+        finish(rows_of(file, quantity)),
+        [=, &quantity, from = problem_.start_time](double until) {
+          finish(read_series(file, quantity, until, from));
         },
         problem_.duration);
     series = feed.for_model(feed.read(problem_.start_time, problem_.duration));
   }
   series.feed = add(std::move(feed));
   return series;
+}
+
+// Many sections may name one file.
+const Series& FeedReader::rows_of(const SeriesFile& file, const Quantity& quantity) {
+  const Reading reading{file.path, quantity.name, file.statements};
+  if (const auto known = rows_.find(reading); known != rows_.end()) return known->second;
+  polder::declare_input(file.path);
+  Series rows = read_series(file, quantity, problem_.duration, problem_.start_time);
+  return rows_[reading] = std::move(rows);
 }
 
 const ForcingRecord::Taken& FeedReader::recorded(const Feed& feed) const {

@@ -35,6 +35,7 @@ class FeedReader {
  private:
   std::size_t add(Feed feed);
   void add_duration();
+  const Series& rows_of(const SeriesFile& file, const Quantity& quantity);
   void replay_series(Feed& feed, const Quantity& quantity, const std::string& place) const;
   const ForcingRecord::Taken& recorded(const Feed& feed) const;
 
@@ -46,6 +47,8 @@ class FeedReader {
   std::unique_ptr<const ForcingRecord> recorded_;
   bool is_longer_ = false;  // than the run of that record
   std::map<std::filesystem::path, bool> is_live_;
+  using Reading = std::tuple<std::string, std::string_view, decltype(SeriesFile::statements)>;
+  std::map<Reading, Series> rows_;
 };
 
 }  // namespace flood

@@ -77,6 +77,23 @@ A flood from the pond outwards now gives each cell the one to which it drains, a
 For the last column we checked only those that the one before refuses. Routing changed nothing while each cell got the land's deepest rain, which was twice its mean. Each now gets its own.
 The six at 3,600 s hold 5,000 to 205,000 m³ in those runs, 0.4 to 2.6 m deep. The one that now passes held 10,004 m³ with its shallow fringe, at a threshold of 10,000. At 1,800 s the ponds that we ran held under 700 m³, so that refusal is likely still needless.
 
+It was, and so that estimate is now [a patch](flood-gaps-in-the-terrain.patch). Today's pours the rain in twelve parts as it falls, shares a cell's water among its sides by their fall, and lets it leave the catchment.
+We built it in steps, on seven refused coasts with 28 places between them. The forecast itself fills one of those ponds.
+
+| estimate | places refused | its volume at the fullest false place of 6,400 cells, which really gets 4,700 m³ of 13,800 |
+|---|---|---|
+| all higher ground | 28 | |
+| the lowest way to the pond, less its hollows | 16 | 49,800 |
+| shared by fall, with other ways out | 12 | 45,500 |
+| in time, at 1.5 times Manning's speed | 2 | 15,100 |
+| at Manning's speed | 1 | 10,400 |
+
+We had guessed that the catchment's outline was the error, but it was the time. Even the last row gave 1.8 to 2.2 times the real volume at the four fullest places, since its long implicit steps let water run ahead.
+A hot start's water counts whole, as a deep wave does not follow the ground. A test compares the verdict with the forecast itself, on generated valleys.
+
+Of 29 coasts with new seeds (600 cells at 3,600 s, and 2,048 and 6,400 at 1,800 s), neither estimate takes any for dammed. Two, both of seed 26, are refused as a seam for a thin strip on the ridge.
+Seed 7 passes at 6,400 cells and 1,800 s, and at 16,000 and 34,000 cells and 1,500 s. **Longer rain does fill ponds:** seed 2 at 2,048 cells and 3,600 s holds 27,600 m³, 2 m deep.
+
 Adding up the rain of a whole catchment took 10 s on Merewether's 1 m cells with a coast of NODATA. The catchment now doubles until it brings enough.
 
 ## Cost

@@ -9,7 +9,7 @@ import re
 import numpy as np
 import pytest
 
-from flood_physics.lab import Grid, Lab
+from flood_physics.lab import Grid, Lab, Results
 from local_cluster import program, run
 
 LEAST_RISE, LEAST_VOLUME = 0.5, 2000
@@ -145,6 +145,31 @@ def test_a_dam_counts_only_if_the_forecast_can_fill_it(tmp_path, keys, is_refuse
     outcome = check(Lab(tmp_path), GRID, terrain=np.where(BLOT, np.nan, VALLEY), **keys)
     assert outcome.status == is_refused, outcome.stderr
     assert ("closes a valley" in outcome.stderr) == is_refused
+
+
+def test_rain_counts_as_far_as_it_arrives_in_time(tmp_path, seed):
+    """The oracle is the forecast itself, with the gap stated as a wall."""
+    lab, grid = Lab(tmp_path, str(seed)), Grid(90, 70, 10)
+    pick, wanted = lab.pick, {True: 2, False: 2}
+    blot = np.hypot((grid.x - 650) / 40, (grid.y - 355) / 150) < 1
+    behind = (grid.x > 300) & (grid.x < 650) & (abs(grid.y - 355) < 150)
+    while any(wanted.values()):
+        bed = 30 - pick(0.003, 0.02) * grid.x + pick(0.02, 0.06) * abs(grid.y - 355)
+        bed += pick(0, 0.4) * np.sin(grid.x / pick(8, 30)) * np.cos(grid.y / pick(8, 30))
+        terrain = np.where(blot, np.nan, bed)
+        keys = {"duration": round(pick(600, 2400)), "rain": [{"rate": 25 * 2 ** pick(0, 3)}]}
+        level = {"level": [{"edge": "east", "level": bed.min() - 3}]}
+        whole = lab.run(grid, terrain=bed, manning=0.03, **keys, **level).depth
+        meant = lab.write(grid, terrain=terrain, manning=0.03, **keys, **level)
+        out = meant.parent / "out"
+        outcome = run(program("polder-flood"), meant, "--out", out, "--set", "terrain.walls=all")
+        more = (Results(out, outcome).depth - whole)[behind & ~blot]
+        is_dam = more[more >= LEAST_RISE].sum() * grid.cell**2 > 1.2 * LEAST_VOLUME
+        is_puddle = more[more > 0].sum() * grid.cell**2 < LEAST_VOLUME / 4
+        if (is_dam or is_puddle) and wanted[is_dam]:
+            wanted[is_dam] -= 1
+            outcome = run(program("polder-flood"), meant, "--check")
+            assert outcome.status == is_dam, (keys, outcome.stderr)
 
 
 def test_a_ragged_band_from_edge_to_edge_dams_rain(tmp_path):

@@ -5,6 +5,7 @@
 
 #include "core/problem.hpp"
 #include "input/height_map.hpp"
+#include "input/run_off.hpp"
 
 namespace flood {
 
@@ -27,14 +28,11 @@ class GapWater {
 
  private:
   bool is_live(const Series& series) const;
-  double total_of(const Series& rate, double more_if_live) const;
   bool is_drained(const GapPond& pond) const;
   double from_inflows(const GapPond& pond) const;
   bool gets_run_off(HeightMap& map, const GapPond& pond, double volume) const;
-  std::vector<double> depths_on(const std::vector<Spot>& cells, const Window& bounds,
-                                const GapPond& pond) const;
-  void add_rain(const RainGrid& rain, const std::vector<Spot>& cells, const GapPond& pond,
-                std::span<double> depths) const;
+  bool runs_into_pond(HeightMap& map, const Catchment& land, double volume) const;
+  std::vector<double> rain_on(const Catchment& land, double from, double until) const;
 
   struct River {
     Spot source;

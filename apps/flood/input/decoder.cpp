@@ -68,9 +68,10 @@ bool blank(std::span<double> values, double nodata) {
   const double share = std::abs(nodata) > 1e30 ? 1 - 1e-9 : 1e-5;  // there, its sums overflow
   const double reach = share * std::abs(nodata);
   std::uint64_t doubts = 0;  // in this form the compiler makes vectors of it
+  const auto flag = [](bool is_set) { return std::bit_cast<std::uint64_t>(is_set ? 1.0 : 0.0); };
   for (const double value : values) {
-    const double distance = value == nodata ? HUGE_VAL : std::abs(value - nodata);
-    doubts |= std::bit_cast<std::uint64_t>(distance >= reach ? 0.0 : 1.0);
+    const std::uint64_t is_far = flag(std::abs(value - nodata) >= reach);
+    doubts |= (is_far | flag(value == nodata)) ^ flag(true);
   }
   if (doubts != 0) return false;
   for (double& value : values) value = value == nodata ? kMissing : value;

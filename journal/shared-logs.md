@@ -62,6 +62,23 @@ These were judged on paper:
 
 The price is that a stranger's line beyond the save looks like a row without records. It moves to the displaced copy, and costs a resume one going back. A save syncs one more file for each log, which was not timed.
 
+## A log of one rank
+
+There, bytes beyond the last note were taken for a stranger's, so the replay put its rows behind them. But they may be the rank's own, if a power cut has lost their notes or none could be written. They then came twice, with status 0.
+So did all rows of any log whose first note was lost before the first job save. `test_unnoted_rows.py` cuts the notes back to what was synced.
+
+**Such bytes are a stranger's only if no note can have been lost.** That is so after a stop, and within a run if the agent was there before the log last changed. Otherwise the log goes back to the save, and they move to the displaced copy.
+A log in which a stranger's line has been noted falls under the rules above. A rank's first note on a file that it appends to is synced before the row, once in each run.
+
+| option, on paper | verdict |
+|---|---|
+| keep the bytes that the replay does not write again | A row with a time in it would stay beside its replay. |
+| trust the notes unless the host has booted since | A disk may have moved to another host. |
+| trust them after no resume | Each stop would cost a log the lines that others have added meanwhile. The rules above had that flaw, and now spare a stop too. |
+| each agent seals its notes as it ends | It would end the first limit below, but a hung disk would hold up the exit. |
+
+The price is that a stranger's line after a power cut no longer stays in the log, and that each new log costs a sync, which was not timed.
+
 ## Costs
 
 A death between a write and its close now costs promise 4. So does one with the log open while others add to it by a command, a seek or a flushed stream of C. To leave out just the written part would need an exact span of a dead process.
@@ -77,11 +94,11 @@ A calm opening costs its agent two more small writes, with no sync, and no furth
 
 All of this is from reading, and none was reproduced.
 
-- If the notes are deleted before the first job save, the log's rows pass for an earlier job's and can come twice. So they do if the rank's save does not list the log, and is of an earlier release or older than the working directory.
+- The notes of the supersteps that a stop has cut short are trusted, though they are not synced. A power cut just after the stop can lose them.
+- If the notes are deleted before the first job save, the log's rows pass for an earlier job's and can come twice. So they do if the rank's save does not list the log, and is of a stop or an earlier release, or older than the working directory. So they do if a power cut loses all notes on a log that is appended to by a seek, and that no save lists.
 - A rank that saves before any other has come to the log takes it for its own. If the notes are then deleted, and it is the first back, others' rows of that superstep move to the displaced copy.
-- A file counts as a shared log only if the notes or the joining rank show two writers. In a log of one rank, rows that outlive their notes pass for a stranger's.
 - Unrecorded rows are missed if they lie within a span that is not exact and whose own note has survived, or before a saved row that came late and before any recorded later one.
-- A resume needlessly refuses a log that a stranger has changed since the job began, if the job has never opened it.
+- Unless it follows a stop, a resume needlessly refuses a log that a stranger has changed since the job began, if the job has never opened it.
 - Without a book, as after an upgrade or a move of the log, the cut goes by the sizes in the notes. A late saved row then moves to the displaced copy.
 - Each resumed worker reads the whole book once, and again if it finds its dead opening.
 - None of this has run on NFS, where concurrent appends are not safe for the log itself.

@@ -26,6 +26,7 @@ The rule also ended two relatives. A table of C kept a broken row if the executi
 **Rejected,** on paper. To replace the save by the replay's: its copies on other machines would then be of different executions. To put back every held table: other pods may be reading what is ahead.
 To name the execution in the save and in the notes: that is exact, but changes two formats, and does nothing without notes.
 
-**What remains.** A file that a stream of C writes in sequence, and that is too large for the save, is still taken for a table in this case. Its saved bytes are nowhere.
+**A file that is too large for the save** was still taken for a table if a stream of C wrote it, and kept a broken row. Its saved bytes are nowhere, so the job now fails by name where a smaller file would take all pods back.
+That also hits a growing table whose last saved page was edited through a stream of C or a mapping, and rows that differ but have equal lengths. `--accept-incomplete-save` goes on with those.
 
 **Test.** `tests/faults/test_held_files.py`. It rewrites the rows by hand as the later execution does, and all 10 cases failed before.

@@ -2,6 +2,8 @@
 // relative name is looked for beside the save file. HELD_REMOVALS_WHILE does the same to its
 // removal. HELD_SYNCS_OF names other files than saves, by a part of their path.
 // With ON_NFS, each path that contains its value seems to be on a file server.
+// The file SYNCS_NOTED_IN gets a line for each sync, with the size and the path.
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -25,6 +27,13 @@ int sync_in_the_end(long call, int file) {
   while (is_held &&
          ::access((std::filesystem::path(path).parent_path() / marker).c_str(), F_OK) == 0)
     ::usleep(10'000);
+  if (const char* list = std::getenv("SYNCS_NOTED_IN")) {
+    const std::string line =
+        std::to_string(std::filesystem::file_size(path, closed)) + ' ' + path + '\n';
+    const long out = ::syscall(SYS_openat, AT_FDCWD, list, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    ::syscall(SYS_write, out, line.data(), line.size());
+    ::syscall(SYS_close, out);
+  }
   return static_cast<int>(::syscall(call, file));
 }
 

@@ -74,3 +74,31 @@ def test_it_has_each_row_once_without_the_notes(site, way, word):  # noqa: F811
     site.finish()
     assert site.rows("log") == ROWS
     assert site.rows(".polder-displaced-log")[-1] == f"6:{word}"
+
+
+LARGE = """
+    if (n, rank) == (0, 3):
+        c.fputs(b"." * (17 << 20) + b"\\n", sys.held)
+"""
+
+
+@pytest.mark.parametrize("word", ["early", "much-later"])
+def test_a_stream_that_is_too_large_for_the_save_gets_no_broken_row(site, word):  # noqa: F811
+    (site.path / "program.py").write_text(PROGRAM.format(act=WAYS["by a stream of C"] + LARGE))
+    job = site.start("--spares 1 --save-every pod=1000")
+    wait_until(lambda: len([*site.path.glob("at-*")]) == 6, "the gate")
+    status = job.wait_for(lambda now: now["saved"] == 4 and now["pods"][1]["protected"])
+    (site.path / "at-3").unlink()
+    job.signal_machine(next(one for one in status["machines"] if one["pod"] == 1))
+    wait_until((site.path / "at-3").exists, "the replay")
+    job.kill()
+    (site.path / "go").touch()
+    write_otherwise(site.out / "log", word)
+    left = site.rows("log")
+    result = site.start("").finish()
+    rows = site.rows("log")
+    assert rows.pop(1) == left.pop(1)
+    if word == "early":
+        assert (result.status, rows) == (0, ROWS), result.stderr
+    else:
+        assert (result.status, rows) == (1, left) and "bytes at the save" in result.stderr

@@ -102,18 +102,20 @@ def rows_of(steps):
     return [f"{step}-{rank}" for step in range(steps) for rank in range(6)]
 
 
-@pytest.mark.parametrize("way", ["descriptor", "stream", "command"])
+@pytest.mark.parametrize(
+    "way, saved", [("descriptor", 0), ("descriptor", 3), ("stream", 3), ("command", 3)]
+)
 def test_a_row_is_there_once_after_a_crash_between_its_write_and_its_close(
-    folder, way  # noqa: F811
+    folder, way, saved  # noqa: F811
 ):
     body = f"""
     for step in job.supersteps(6):
         {way}("same\\n", lambda: (step.number, job.rank) == (4, 3) and gate("close"))
         {way}({ROW})
     """
-    job = folder.start(WAYS + body, save_every=3)
+    job = folder.start(WAYS + body, save_every=saved or 1000)
     folder.await_gate("close", ranks=1)
-    job.wait_for(lambda now: now["saved"] == 3)
+    job.wait_for(lambda now: now["saved"] == saved)
     folder.crash(rank=3, awaits_rollback=False)
     folder.open("close")
     assert sorted(folder.finish()["log"].split()) == rows_of(6) + ["same"] * 36

@@ -305,6 +305,7 @@ def test_a_river_that_leaves_by_a_pipe_is_not_taken_to_be_dammed(lab, pipe):
         inflow=[{"box": grid.edge("west"), "discharge": 2}],
         outflow=[{"edge": "east"}],
     )
+    assert "NODATA" in lab.refusal(grid, **river)
     meant = {"terrain": {"file": river["terrain"], "walls": "all"}}
     assert "could never leave" in lab.refusal(grid, **river | meant)
     out = lab.run(grid, **river, **{kind: [keys | {"from": [89, 3], "to": [111, 3]}]})

@@ -33,12 +33,14 @@ Fate fate_of(const SavedFile& saved, const Evidence& found, Use use) {
     if (found.was_emptied) return kLeft;
     const bool is_intact =
         !found.is_short && !found.is_older && (found.is_same_file || found.was_changed);
-    const bool can_go_back = is_intact && saved.is_whole() && use != Use::kOverwrite;
-    if (can_go_back && found.was_changed && !found.was_held)
+    const bool is_needed = is_intact && use != Use::kOverwrite;
+    if (is_needed && saved.is_whole() && found.was_changed && !found.was_held)
       return found.can_others_be_ahead ? kEdited : kPutBack;
-    if (can_go_back && found.is_long && (found.was_held || (!found.has_notes && saved.goes_on))) {
-      if (!found.can_others_be_ahead) return kPutBack;
-      if (!found.was_overwritten && (found.was_replayed || !found.has_notes)) return kInDoubt;
+    if (is_needed && found.is_long && (found.was_held || (!found.has_notes && saved.goes_on))) {
+      const bool may_be_log = !found.was_overwritten && (found.was_replayed || !found.has_notes);
+      if (saved.is_whole() && !found.can_others_be_ahead) return kPutBack;
+      if (saved.is_whole() && may_be_log) return kInDoubt;
+      if (may_be_log && !found.begins_as_saved) return kLost;
     }
     // Writes at fixed places bear a repeat, and other pods may be reading what is ahead.
     if (is_intact && (found.was_changed || found.was_held || !found.has_notes || found.may_differ))

@@ -192,7 +192,8 @@ std::vector<ByteRange> LogBook::unexplained(const std::vector<LogRecord>& known,
     }
   }
   for (const Span& span : noted) later_begin = std::min(later_begin, span.bytes.begin);
-  if (size > held && std::ranges::max(known, {}, &LogRecord::size).size < held)
+  if (size > held && writers(true).size() > 1 &&
+      std::ranges::max(known, {}, &LogRecord::size).size < held)
     refuse_log_of_unknown_length(name_);
   return gaps_in({std::max(held, std::min(saved_end, later_begin)), size}, spans);
 }
@@ -208,12 +209,13 @@ bool LogBook::is_noted(const Span& span) const {
 }
 
 bool LogBook::has_unexplained_bytes(const SavedFile* saved) const {
-  if (run_.may_differ || writers(true).size() < 2 || !is_shared_log(true)) return false;
+  if (run_.may_differ || !is_shared_log(true)) return false;
   std::uint64_t size = size_on_disk(name_);  // first, as a record comes before its bytes
   std::vector<LogRecord> known = records();
   const auto first_new = std::ranges::find(known, run_.id, &LogRecord::run);
   if (first_new != known.end()) size = std::min(size, first_new->size);
   known.erase(first_new, known.end());
+  if (!known.empty() && known.back().run == run_.stopped) return false;
   const auto lacks_note = [&](const Span& span) {
     return span.bytes.begin < span.bytes.end && is_made_again(span.opening) && !is_noted(span);
   };
@@ -222,15 +224,12 @@ bool LogBook::has_unexplained_bytes(const SavedFile* saved) const {
 }
 
 // What it takes out and what it will put back are on disk before the log changes.
-LogRecord LogBook::begin_cut(const std::vector<LogRecord>& known, bool joins,
-                             const SavedFile* saved) const {
+LogRecord LogBook::begin_cut(const std::vector<LogRecord>& known, const SavedFile* saved) const {
   LogRecord cut = record_of(kCutting);
   const std::uint64_t size = cut.size;
   std::vector<Span> spans = known.empty() ? spans_by_notes(size) : spans_of(known, size);
-  if (writers(joins).size() > 1) {
-    for (const ByteRange gap : unexplained(known, size, saved))
-      spans.push_back({{.boundaries = UINT64_MAX, .stretch = UINT64_MAX}, gap});
-  }
+  for (const ByteRange gap : unexplained(known, size, saved))
+    spans.push_back({{.boundaries = UINT64_MAX, .stretch = UINT64_MAX}, gap});
   const auto ranges =
       bytes_of(spans, [&](const Span& span) { return is_made_again(span.opening); });
   if (!ranges) {
@@ -272,7 +271,7 @@ void LogBook::cut_back(bool joins, const SavedFile* saved) const {
   checked(TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)), "cannot lock " + book_.string());
   for (std::vector<LogRecord> known; !is_done(known = records());) {
     const bool is_begun = !known.empty() && known.back().event == kCutting;
-    const LogRecord cut = is_begun ? known.back() : begin_cut(known, joins, saved);
+    const LogRecord cut = is_begun ? known.back() : begin_cut(known, saved);
     if (size_on_disk(name_) > cut.size) fs::resize_file(name_, cut.size);
     if (stamp_of(rest_)) append_bytes(rest_, 0, size_on_disk(rest_), name_);
     Unsynced log;

@@ -54,8 +54,7 @@ class LogBook {
   bool is_noted(const Span& span) const;
   std::vector<ByteRange> unexplained(const std::vector<LogRecord>& known, std::uint64_t size,
                                      const SavedFile* saved) const;
-  LogRecord begin_cut(const std::vector<LogRecord>& known, bool joins,
-                      const SavedFile* saved) const;
+  LogRecord begin_cut(const std::vector<LogRecord>& known, const SavedFile* saved) const;
 
   const Run& run_;
   const Execution& worker_;

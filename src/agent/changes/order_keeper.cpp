@@ -88,6 +88,8 @@ void OrderKeeper::begin(const Plan& plan) {
   context_.run.may_differ = options_.settings.accept_changed_program ||
                             options_.settings.accept_changed_inputs || may_write_otherwise(plan);
   context_.run.resumes_a_halt = plan.resumes_a_halt;
+  context_.run.stopped = follows_a_stop(plan) ? std::optional(plan.link.parent) : std::nullopt;
+  context_.run.joined = FileTime::clock::now();
 
   shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
   std::error_code left;

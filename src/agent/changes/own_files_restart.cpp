@@ -99,15 +99,19 @@ bool OwnFiles::is_another_ranks_business(const std::string& name) const {
   });
 }
 
-// As far as the notes tell that it has grown while it was closed.
+// As far as the notes tell that it has grown while it was closed. Bytes beyond the last note may be
+// this rank's own, unless no note can have been lost. A run that may differ takes them out anyway.
 bool OwnFiles::has_foreign_bytes(const std::string& name) const {
   if (has_any(notes_on(name), &Note::has_foreign_bytes)) return true;
   for (const auto& [author, note] : std::views::reverse(notes_on(name))) {
     if (author.rank != worker_.rank) continue;
     const bool is_replayed =
         !note.repeated_from.empty() && note.repeated_from.rbegin()->first > note.made_in;
-    return !is_replayed && note.holder == Holder::kNobody && note.renamed_with.empty() &&
-           size_on_disk(name) > note.size_left.value_or(UINT64_MAX);
+    const FileStamp now = fresh_stamp_of(name).value_or(FileStamp());
+    const bool is_last = author.run == run_.id ? now.changed >= run_.joined
+                                               : author.run == run_.stopped && !run_.may_differ;
+    return is_last && !is_replayed && note.holder == Holder::kNobody && note.renamed_with.empty() &&
+           now.size > note.size_left.value_or(UINT64_MAX);
   }
   return false;
 }

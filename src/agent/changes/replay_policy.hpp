@@ -44,6 +44,10 @@ struct Run {
   bool resumes_a_halt = false;  // as in Plan
   bool is_protected = true;
   std::vector<std::string> unprotected;  // as for is_unprotected()
+  // The run before, if a stop has ended it. After any other end, rows may have outlived their
+  // notes.
+  std::optional<std::uint64_t> stopped;
+  FileTime joined;  // by this agent, so its host has had no power cut since
 };
 
 // A worker's process, and how far it has come.

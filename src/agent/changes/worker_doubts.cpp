@@ -133,7 +133,8 @@ void WorkerChanges::require_rows_to_be_explained(const std::string& name, Kind k
   const SavedFile* const saved = own_.pending(name);
   const bool needs_notes = saved != nullptr
                                ? saved->is_shared && (saved->appends || kind == Kind::kAppend)
-                               : kind == Kind::kAppend && may_have_run_here(execution_.job_began);
+                               : kind == Kind::kAppend && !context_.run.stopped &&
+                                     may_have_run_here(execution_.job_began);
   if (needs_notes && size_on_disk(name) > 0 && is_unknown(name)) refuse_log_of_unknown_length(name);
   const LogBook book = book_of(name);
   if (book.has_unexplained_bytes(saved))

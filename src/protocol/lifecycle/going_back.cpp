@@ -43,8 +43,11 @@ void go_back(Context& context, const input::MustGoBack& cause) {
 }
 
 void record_going_back(Context& context, const Ending& ending) {
-  if (ending.times_back == 0 || !context.plan) return;
+  if (!context.plan) return;
   const std::uint64_t run = context.plan->run;
+  if (ending.was_saved_first && !context.decisions.lacks_notes)
+    context.entries[kStoppedEntry] = {run, ""};
+  if (ending.times_back == 0) return;
   context.entries[kWentBackEntry] = {run, std::to_string(ending.times_back)};
   if (ending.may_have_miswritten)
     context.entries[kMiswrittenEntry] = {run, std::to_string(index(ending.job_save))};
@@ -61,6 +64,11 @@ bool may_write_otherwise(const Plan& plan) {
   const auto entry = plan.entries.find(kMiswrittenEntry);
   return entry != plan.entries.end() && (entry->second.version == plan.link.parent ||
                                          number_in(entry->second) >= index(plan.superstep));
+}
+
+bool follows_a_stop(const Plan& plan) {
+  const auto entry = plan.entries.find(kStoppedEntry);
+  return entry != plan.entries.end() && entry->second.version == plan.link.parent;
 }
 
 bool resumes_at_once(const Ending& ending) {

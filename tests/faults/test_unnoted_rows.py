@@ -71,6 +71,8 @@ def test_a_power_cut_may_keep_all_rows_and_only_the_synced_notes(
     job = folder.start(body, save_every=saved or 1000)
     folder.await_gate("go7")
     job.wait_for(lambda now: now["saved"] == saved)
+    # Without them the next run would be another job.
+    wait_until(lambda: len([*job.directory.glob("m*/record")]) >= 6, "the disks' records")
     job.kill()
     sizes = dict(line.split(" ", 1)[::-1] for line in syncs.read_text().splitlines())
     for path in job.directory.glob(".polder-changes-*/**/*"):

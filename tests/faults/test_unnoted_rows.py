@@ -64,7 +64,9 @@ def test_a_power_cut_may_keep_all_rows_and_only_the_synced_notes(
 ):
     syncs = folder.path / "syncs"
     monkeypatch.setenv("SYNCS_NOTED_IN", str(syncs))
-    monkeypatch.setitem(PYTHON_ENV, "LD_PRELOAD", f"{program('libheld_syncs.so')} {SANITIZER or ''}")
+    monkeypatch.setitem(
+        PYTHON_ENV, "LD_PRELOAD", f"{program('libheld_syncs.so')} {SANITIZER or ''}"
+    )
     body = BODY % f"{ranks} and step.number >= {first}"
     folder.open("go2")
     folder.open("go5")

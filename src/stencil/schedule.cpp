@@ -48,7 +48,10 @@ constexpr double kCreep = 1.25;
 // Teams run ahead to the end of the next superstep. So one lasts until a change has crossed this
 // part of a box, by when little of the box is left to run ahead in.
 constexpr Index kSuperstepsInBox = 6;
-constexpr Seconds kLongestBank{6};
+constexpr Seconds kLongestBank{4};
+
+// A stencil's first ones have few legs all the same, since its first save and census wait for them.
+constexpr Index kShortSuperstepsAtFirst = 3;
 
 // Few machines give a team more cores than this, and workers cannot know it alike.
 constexpr int kExpectedCores = 2;
@@ -263,14 +266,18 @@ Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOption
   const auto course = [=](const AdvanceCall& call) {
     const auto& [steps, opening, reach, period, reviews_at, is_of_0_4] = call;
     const Cadence usual = cadence(reach, is_of_0_4);
-    const Cadence quick{best.leg_steps, is_of_0_4 || !has_peers ? old_legs : kQuickLegs};
-    const bool starts_quickly =
-        (opening == Opening::kBySpeed || opening == Opening::kByWorkAndSpeed) &&
-        usual.leg_steps > 2 * quick.leg_steps && steps > quick.legs * usual.leg_steps;
+    const bool is_first = opening == Opening::kBySpeed || opening == Opening::kByWorkAndSpeed;
     Course found = even_course({0, steps}, usual);
-    if (starts_quickly) {
-      found = joined(even_course({0, quick.steps()}, quick), quick.steps(),
-                     even_course({0, steps - quick.steps()}, usual));
+    const auto start_with = [&](Index supersteps, const Cadence& first) {
+      const Index early = supersteps * first.steps();
+      found = joined(even_course({0, early}, first), early, even_course({0, steps - early}, usual));
+    };
+    const Cadence quick{best.leg_steps, is_of_0_4 || !has_peers ? old_legs : kQuickLegs};
+    if (is_first && usual.leg_steps > 2 * quick.leg_steps && steps > quick.legs * usual.leg_steps) {
+      start_with(1, quick);
+    } else if (is_first && !is_of_0_4 && usual.legs > planned.legs &&
+               steps > (kShortSuperstepsAtFirst + 1) * usual.steps()) {
+      start_with(kShortSuperstepsAtFirst, {usual.leg_steps, planned.legs});
     }
     if (grid.is_periodic())
       found = with_legs_of_at_most(most_steps_for_images(grid.with_reach(reach), usual.leg_steps),

@@ -1,6 +1,6 @@
 # Running ahead, and planners in a tree
 
-This replaces the single leg of slack in [tiling](stencil-tiling.md) and the census in [moving cuts](stencil-balance.md). Its threads and its survey of rest have since given way to [one graph of tasks](stencil-task-graph.md).
+This replaces the single leg of slack in [tiling](stencil-tiling.md) and the census in [moving cuts](stencil-balance.md). Its threads and its survey of rest have since given way to [one graph of tasks](stencil-task-graph.md), and its upper planners and jumps to [a census](stencil-census.md).
 
 ## The problem
 

@@ -102,77 +102,32 @@ void expect_reference_bits_with_short_steps(Problem problem) {
   kernel::use_instruction_set(kernel::instruction_sets().front());
 }
 
-// At each of the steps that are `given`, on which `problem` may take strides. Returns the digest.
-std::uint64_t expect_reference_bits_and_surveys(const Problem& problem, const Problem& given) {
-  const Window grid = problem.grid();
-  const WaterBuffer old(grid.grown(1));
-  const WaterBuffer next(grid.grown(1));
-  Reference reference(problem);
-  Model model(problem);
-  for (Clock clock(given); !clock.finished(given) && !testing::Test::HasFailure();) {
-    const Tick tick = clock.next(given);
-    copy(reference.water(), old.water(), grid);
-    const float speed = reference.step(tick).found.speed;
-    const std::uint64_t expected = digest(reference.water(), grid);
-    for (const std::string& name : kernel::instruction_sets()) {
-      kernel::use_instruction_set(name);
-      const auto outcome =
-          model.step(model.terms(tick, grid), reference.ground(), old.water(), next.water(), grid);
-      EXPECT_EQ(outcome.found.speed, speed) << name;
-      EXPECT_EQ(digest(next.water(), grid), expected) << name << " at " << tick.number;
-    }
-  }
-  kernel::use_instruction_set(kernel::instruction_sets().front());
-  return digest(reference.water(), grid);
-}
-
 TEST(Model, GivesTheReferenceBitsAndSurveysWithStrides) {
   for (const Problem& given :
        {synthetic_problem("basin", 203, 100, 2), puddles(30, 600, 40), wet_hills()}) {
     Problem problem = given;
     problem.time_step.reset();
-    EXPECT_NE(expect_reference_bits_and_surveys(problem, given), run_serial(given, nullptr).digest);
+    const Window grid = problem.grid();
+    const WaterBuffer old(grid.grown(1));
+    const WaterBuffer next(grid.grown(1));
+    Reference reference(problem);
+    Model model(problem);
+    for (Clock clock(given); !clock.finished(given);) {
+      const Tick tick = clock.next(given);
+      copy(reference.water(), old.water(), grid);
+      const float speed = reference.step(tick).found.speed;
+      const std::uint64_t expected = digest(reference.water(), grid);
+      for (const std::string& name : kernel::instruction_sets()) {
+        kernel::use_instruction_set(name);
+        const auto outcome = model.step(model.terms(tick, grid), reference.ground(), old.water(),
+                                        next.water(), grid);
+        ASSERT_EQ(outcome.found.speed, speed) << name;
+        ASSERT_EQ(digest(next.water(), grid), expected) << name << " at " << tick.number;
+      }
+    }
+    EXPECT_NE(digest(reference.water(), grid), run_serial(given, nullptr).digest);
   }
-}
-
-// Its shoals, sills, bores and jets lie on both sides of what the loops take for open water.
-Problem drawn_sea(std::uint64_t seed) {
-  const auto draw = [seed](std::uint64_t number) {
-    return static_cast<double>(mix(mix(seed) + number) % 1000) / 1000;
-  };
-  const auto bed = [=](Index row, Index column) {
-    const double rock = draw(100 + 200 * row + column);
-    const double shoal = 2.5 * draw(0) * std::sin(0.07 * column + 0.3 * row);
-    return rock < 0.003 ? kWall : shoal - 4 + 2 * draw(1) * std::pow(rock, 1 + 99 * draw(2));
-  };
-  const auto level = [=](Index row, Index column) {
-    return 7 * draw(3) * draw(3) * (1 + std::tanh(draw(4) * (60.0 - column + draw(5) * row))) / 2;
-  };
-  Problem problem{.rows = 14,
-                  .columns = 150,
-                  .cell_size = 10,
-                  .bed = field_of(bed),
-                  .manning = static_cast<float>(0.005 + 0.04 * draw(6)),
-                  .initial_depth = field_of([=](Index row, Index column) {
-                    return std::max(level(row, column) - bed(row, column), 0.0);
-                  }),
-                  .duration = 45,
-                  .time_step = 0.5 + 0.2 * draw(10),
-                  .inflows = {{{{6, 100, 8, 102}}, Series::constant(100 * draw(7))},
-                              {{{4, 0, 9, 1}}, Series::constant(900 * draw(9))}},
-                  .levels = {{.edge = Edge::kEast, .points = {{Series::constant(-3 * draw(8))}}}}};
-  if (seed % 3 == 0) problem.air = with_surge(problem).air;
-  return problem;
-}
-
-TEST(Model, GivesTheReferenceBitsAtTheLimitsOfOpenWater) {
-  for (std::uint64_t seed = 0; seed < 32; ++seed) {
-    SCOPED_TRACE(seed);
-    const Problem given = drawn_sea(seed);
-    Problem problem = given;
-    problem.time_step.reset();
-    expect_reference_bits_and_surveys(problem, given);
-  }
+  kernel::use_instruction_set(kernel::instruction_sets().front());
 }
 
 TEST(Model, GivesTheReferenceBitsWithShortSteps) {

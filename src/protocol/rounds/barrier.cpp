@@ -8,15 +8,6 @@ namespace {
 // In a tree, whose inner seats are asked by many.
 constexpr Duration kLongestGapBetweenQuestions = 1s;
 
-std::size_t parent_of(std::size_t place, BarrierShape shape) {
-  return (place - shape.top_seats) / shape.fan_out;
-}
-
-bool is_within(std::size_t place, std::size_t ancestor, BarrierShape shape) {
-  while (place > ancestor && place >= shape.top_seats) place = parent_of(place, shape);
-  return place == ancestor;
-}
-
 }  // namespace
 
 Barrier::Barrier(Context& context, Seat seat, Level level)
@@ -25,13 +16,7 @@ Barrier::Barrier(Context& context, Seat seat, Level level)
       seat_(seat),
       in_pod_(level == context.settings.shape.pod_level()),
       group_(context.seating.group(level, seat)),
-      shape_(context.settings.barrier) {
-  const std::size_t place = group_.offset(seat);
-  const std::size_t first_child = std::min(shape_.top_seats + place * shape_.fan_out, group_.count);
-  top_ = {group_.first, std::min(shape_.top_seats, group_.count)};
-  children_ = {group_.first + first_child, std::min(shape_.fan_out, group_.count - first_child)};
-  if (place >= shape_.top_seats) parent_ = group_.first + parent_of(place, shape_);
-}
+      tree_(context.seating, group_, context.settings.barrier) {}
 
 // Lines go only to the first seat, and a receiver's senders only down its own branch. With all of
 // them, every seat's traffic and memory would grow with the group.
@@ -39,10 +24,9 @@ Count Barrier::share_of(Seat branch, const Count& count) const {
   Count share{
       {count.tally.claim, count.tally.wrote, count.tally.collectives, {}, count.tally.large_parts},
       {}};
-  if (branch == group_.first) share.tally.lines = count.tally.lines;
+  if (leads_to_first(branch)) share.tally.lines = count.tally.lines;
   for (const auto& entry : count.senders) {
-    if (is_within(group_.offset(entry.first), group_.offset(branch), shape_))
-      share.senders.insert(entry);
+    if (tree_.is_within(entry.first, branch)) share.senders.insert(entry);
   }
   return share;
 }
@@ -95,23 +79,24 @@ void Barrier::add_below(Round round, Seat from, const Count& count) {
   Sum& below = rounds_[round].below;
   if (!add(below, from, count) || !is_complete(below)) return;
   if (parent_) return send_subtotal(*parent_, round);
-  for (const Seat peer : rounds_[round].is_closed ? Range<Seat>{top_.first, 1} : top_) {
-    if (peer != seat_) send_subtotal(peer, round);
+  for (const Seat peer : above_) {
+    if (peer != seat_ && (!rounds_[round].is_closed || leads_to_first(peer))) send_subtotal(peer, round);
   }
   add_top(round, seat_, share_of(seat_, *below.count));
 }
 
 void Barrier::add_top(Round round, Seat from, const Count& count) {
   Sum& top = rounds_[round].top;
-  if (add(top, from, count) && top.seats.size() == top_.count) finish(round, std::move(*top.count));
+  if (add(top, from, count) && top.seats.size() == above_.size()) finish(round, std::move(*top.count));
 }
 
 void Barrier::finish(Round round, Count total) {
   std::optional<Count>& kept = rounds_[round].total;
   if (kept) return;
   kept = std::move(total);
-  if (rounds_[round].is_closed) return;
-  for (const Seat child : children_) send_total(child, round);
+  for (const Seat child : children_) {
+    if (!rounds_[round].is_closed || leads_to_first(child)) send_total(child, round);
+  }
 }
 
 template <class Message>
@@ -137,9 +122,9 @@ void Barrier::send_subtotal(Seat to, Round round, WantCount want) {
 // False if there is no answer yet.
 bool Barrier::answer(Seat asker, Round round, WantCount wanted) {
   const State& state = rounds_[round];
-  if (children_.contains(asker) && state.total) {
+  if (is_child(asker) && state.total) {
     send_total(asker, round, wanted);
-  } else if (!children_.contains(asker) && is_complete(state.below)) {
+  } else if (!is_child(asker) && is_complete(state.below)) {
     send_subtotal(asker, round, wanted);
   } else {
     want(round, Duration::zero());
@@ -149,7 +134,7 @@ bool Barrier::answer(Seat asker, Round round, WantCount wanted) {
 }
 
 bool Barrier::lacks(const State& state, Seat from) const {
-  if (children_.contains(from)) return !state.below.seats.contains(from);
+  if (is_child(from)) return !state.below.seats.contains(from);
   return !state.total && !state.top.seats.contains(from);
 }
 
@@ -164,9 +149,9 @@ void Barrier::ask(Seat whom, Round round, bool again) {
 void Barrier::receive(const Contact& sender, const RoundMessage& message) {
   if (message.round <= floor_) return;
   if (const auto* subtotal = std::get_if<Subtotal>(&message.body)) {
-    if (children_.contains(message.from)) {
+    if (is_child(message.from)) {
       add_below(message.round, message.from, subtotal->count);
-    } else if (!parent_ && top_.contains(message.from)) {
+    } else if (!parent_ && std::ranges::count(above_, message.from) > 0) {
       add_top(message.round, message.from, subtotal->count);
     }
   } else if (const auto* total = std::get_if<Total>(&message.body)) {
@@ -187,12 +172,12 @@ void Barrier::chase() {
     State& state = rounds_[round];
     // The longer a round has stood, the likelier that somebody is late, and nothing lost.
     const Duration stood = context_.now - state.wanted;
-    const Duration gap = group_.count > top_.count
+    const Duration gap = group_.count > context_.settings.barrier.top_seats
                              ? std::clamp<Duration>(stood, kHeartbeat, kLongestGapBetweenQuestions)
                              : kHeartbeat;
     if (!state.asking.allows(context_.now, gap)) continue;
     for (const Seat child : children_) ask(child, round);
-    for (const Seat above : parent_ ? Range<Seat>{*parent_, 1} : top_) ask(above, round);
+    for (const Seat above : above_) ask(above, round);
   }
 }
 

@@ -1,11 +1,11 @@
 // One seat's part in combining a group's tallies.
 //
-// The first 16 seats exchange subtotals directly, so a small group needs one hop. The others hang
-// below them in a tree. Nothing here is logged: whatever a crash loses is asked for again, and is
-// rebuilt from the seats' own counts, which are.
+// Subtotals go up a BarrierTree, and the total comes down. Nothing here is logged: whatever a crash
+// loses is asked for again, and is rebuilt from the seats' own counts, which are.
 #pragma once
 
 #include "protocol/context.hpp"
+#include "protocol/rounds/barrier_tree.hpp"
 
 namespace polder {
 
@@ -57,10 +57,10 @@ class Barrier {
   // Whether another seat has started on this round, and still lacks this seat's count.
   bool awaits_own(Round round) const;
   bool has_own(Round round) const;
-  // In a closed round only the group's first seat needs the total, so no other gets it unasked.
+  // In a closed round only the group's first seat needs the total, so it goes nowhere else unasked.
   void contribute(Round round, const Count& own, bool is_closed);
 
-  // Only the group's first seat gets the lines. The senders are those to this seat and below it.
+  // Lines go only towards the group's first seat. The senders are those to this seat and below it.
   const Count* total(Round round) const;
 
   // Keep asking for what is missing until the total is here. Patience runs from the own count.
@@ -90,9 +90,11 @@ class Barrier {
     std::map<Seat, std::uint32_t> attempts;  // at getting a large count again
   };
 
+  bool is_child(Seat seat) const { return std::ranges::count(children_, seat) > 0; }
+  bool leads_to_first(Seat branch) const { return tree_.is_within(group_.first, branch); }
   Count share_of(Seat branch, const Count& count) const;
   bool add(Sum& sum, Seat from, const Count& count);
-  bool is_complete(const Sum& below) const { return below.seats.size() == children_.count + 1; }
+  bool is_complete(const Sum& below) const { return below.seats.size() == children_.size() + 1; }
   void add_below(Round round, Seat from, const Count& count);
   void add_top(Round round, Seat from, const Count& count);
   void finish(Round round, Count total);
@@ -109,10 +111,10 @@ class Barrier {
   Seat seat_;
   bool in_pod_;
   Range<Seat> group_;
-  BarrierShape shape_;
-  Range<Seat> top_;
-  Range<Seat> children_;
-  std::optional<Seat> parent_;
+  BarrierTree tree_;
+  std::optional<Seat> parent_ = tree_.parent(seat_);
+  std::vector<Seat> above_ = parent_ ? std::vector{*parent_} : tree_.top();
+  std::vector<Seat> children_ = tree_.children(seat_);
   Round floor_{};
   std::map<Round, State> rounds_;
   std::set<Round> wanted_;

@@ -81,6 +81,10 @@ int main(int argc, char** argv) try {
       ->needs("--scale");
   std::size_t crashes = 0;
   app.add_option("--crashes", crashes, "And then crash so many times")->needs("--storm");
+  bool every_pod = false;
+  app.add_flag("--every-pod", every_pod, "Or crash a machine in every pod at once")
+      ->needs("--storm")
+      ->excludes("--crashes");
   std::optional<unsigned> message_us;
   app.add_option("--barriers", message_us,
                  "Time the barrier's shapes, with this CPU cost a message")
@@ -97,8 +101,10 @@ int main(int argc, char** argv) try {
     const StormReport report = run_storm({.machines = machines,
                                           .seed = seeds.first,
                                           .message_cpu = std::chrono::microseconds(*storm_us),
-                                          .crashes = crashes});
+                                          .crashes = crashes,
+                                          .hits_every_pod = every_pod});
     print(report);
+    if (every_pod && !report.all_protected) return 1;
     return report.evicted_alive == 0 && report.all_step && report.ending.empty() ? 0 : 1;
   }
   if (by_role) {

@@ -144,16 +144,6 @@ Load cut_power(World& world) {
   return load;
 }
 
-// Every fourth pod loses its leader, which is the harder case.
-void crash_in_every_pod(World& world) {
-  std::size_t number = 0;
-  for (PodStatus& pod : pods_of(world)) {
-    std::vector<Member>& seats = pod.view.seats;
-    const Member& victim = ++number % 4 == 0 ? leader_of(pod.view) : world.random.pick(seats);
-    world.crash(world.agent(victim.id).host(), false);
-  }
-}
-
 }  // namespace
 
 ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience audience,

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kStart = 30s;
 constexpr Duration kGapBetweenCrashes = 3s;
 constexpr Duration kLastRecovery = 5s;
+constexpr Duration kRecoveryOfAll = 20s;
 
 class Logbook : public Observer {
  public:
@@ -42,16 +43,26 @@ class Logbook : public Observer {
     }
   }
 
+  void crash_in_every_pod() {
+    Pod pod{};
+    for (const MachineId victim : sim::crash_in_every_pod(world_)) {
+      crashed_[victim] = crashed_pods_[pod] = world_.clock.now();
+      exposed_.insert(std::exchange(pod, pod + 1));
+    }
+    all_crashed_ = world_.clock.now();
+  }
+
   void on_input(Agent&, Input& input) override {
     const auto* said = std::get_if<input::WorkerSaid>(&input);
     const auto* send = said ? std::get_if<from_worker::Send>(&said->message) : nullptr;
     if (!send || index(send->position[kJobLevel].superstep) < kOpeningRounds) return;
     if (stepping_.insert(said->rank).second &&
         stepping_.size() == world_.settings.shape.rank_count())
-      report.all_step = world_.clock.now() - Clock::kStart;
+      report.all_step = elapsed();
   }
 
   void on_commit(const StoreEntry& entry) override {
+    if (entry.key == keys::kPlan) report.plan = elapsed();
     if (!keys::is_view(entry.key)) return;
     for (const Member& member : decode<PodView>(entry.value).evicted) {
       if (!evicted_.insert(member.id).second) continue;
@@ -67,6 +78,10 @@ class Logbook : public Observer {
   void on_effect(Agent& agent, Effect& effect) override {
     messages += std::holds_alternative<effect::Transmit>(effect);
     if (const auto* note = std::get_if<effect::Note>(&effect)) take(agent, *note);
+    const auto* told = std::get_if<effect::TellWorker>(&effect);
+    if (told && std::holds_alternative<to_worker::Start>(told->message) &&
+        started_.insert(told->rank).second && started_.size() == world_.settings.shape.rank_count())
+      report.all_started = elapsed();
     const auto* exit = std::get_if<effect::Exit>(&effect);
     if (exit == nullptr) return;
     if (!exit->ending) {
@@ -81,15 +96,27 @@ class Logbook : public Observer {
   std::uint64_t messages = 0;
 
  private:
+  Duration elapsed() const { return world_.clock.now() - Clock::kStart; }
+
   void take(const Agent& agent, const effect::Note& note) {
     if (note.kind == "view") leaders_.insert(agent.member().id);
+    if (note.kind == "view" && led_.insert(note.pod.value()).second &&
+        led_.size() == world_.settings.shape.pod_count())
+      report.all_led = elapsed();
+    if (note.kind == "protected" && !crashed_pods_.contains(note.pod.value()) &&
+        exposed_.erase(*note.pod) > 0 && exposed_.empty())
+      report.all_protected = world_.clock.now() - all_crashed_;
     if (note.kind != "rollback") return;
     if (const auto crash = crashed_pods_.extract(note.pod.value()))
       report.restarts.push_back(world_.clock.now() - crash.mapped());
   }
 
   World& world_;
+  std::set<Pod> led_;
+  std::unordered_set<Rank> started_;
   std::unordered_set<Rank> stepping_;
+  std::set<Pod> exposed_;
+  Time all_crashed_;
   std::set<MachineId> evicted_;
   std::set<MachineId> leaders_;
   std::map<MachineId, Time> crashed_;
@@ -123,7 +150,12 @@ StormReport run_storm(const Storm& storm) {
     world.clock.after(due, [&logbook, nth] { logbook.crash(nth); });
     length = due + kLastRecovery;
   }
-  while (world.clock.now() < Clock::kStart + length && logbook.report.ending.empty())
+  if (storm.hits_every_pod) {
+    world.clock.after(kStart, [&logbook] { logbook.crash_in_every_pod(); });
+    length = kStart + kRecoveryOfAll;
+  }
+  while (world.clock.now() < Clock::kStart + length && logbook.report.ending.empty() &&
+         !logbook.report.all_protected)
     world.clock.step();
   logbook.report.messages_per_second = static_cast<double>(logbook.messages) /
                                        seconds(world.clock.now() - Clock::kStart) /
@@ -138,13 +170,18 @@ void print(const StormReport& report) {
     for (const Duration duration : durations) text += fmt::format(" {:.2f}", seconds(duration));
     return text;
   };
+  const auto when = [](std::optional<Duration> time) {
+    return time ? fmt::format("{:.1f} s", seconds(*time)) : "never";
+  };
+  fmt::print("The plan: {}. All leaders seated: {}. All workers starting: {}\n", when(report.plan),
+             when(report.all_led), when(report.all_started));
   fmt::print("{} evicted alive, {} of them leaders. All step: {}. {:.0f} messages a second\n",
-             report.evicted_alive, report.leaders_evicted_alive,
-             report.all_step ? fmt::format("{:.1f} s", seconds(*report.all_step)) : "never",
+             report.evicted_alive, report.leaders_evicted_alive, when(report.all_step),
              report.messages_per_second);
   if (!report.evictions.empty())
     fmt::print("Crashes were evicted after{} s, and their pods restarted after{} s\n",
                list(report.evictions), list(report.restarts));
+  if (report.all_protected) fmt::print("All were protected after {}\n", when(report.all_protected));
   if (!report.ending.empty()) fmt::print("The job {}\n", report.ending);
 }
 

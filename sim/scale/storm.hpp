@@ -17,10 +17,15 @@ struct Storm {
   // From 30 s on, one silent crash comes every 3 s: of a member, a leader, two neighbours, and a
   // leader with a deputy and a member, in turn.
   std::size_t crashes = 0;
+  bool hits_every_pod = false;  // instead, all at once. Every fourth pod loses its leader
 };
 
 struct StormReport {
-  std::optional<Duration> all_step;  // when every worker had passed the opening rounds
+  std::optional<Duration> plan;
+  std::optional<Duration> all_led;        // when every leader had taken its seat
+  std::optional<Duration> all_started;    // when every worker had been told to start
+  std::optional<Duration> all_step;       // when every worker had passed the opening rounds
+  std::optional<Duration> all_protected;  // after a crash in every pod
   std::size_t evicted_alive = 0;
   std::size_t leaders_evicted_alive = 0;
   std::vector<Duration> evictions;  // after the crash of each machine

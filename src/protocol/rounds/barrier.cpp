@@ -80,14 +80,16 @@ void Barrier::add_below(Round round, Seat from, const Count& count) {
   if (!add(below, from, count) || !is_complete(below)) return;
   if (parent_) return send_subtotal(*parent_, round);
   for (const Seat peer : above_) {
-    if (peer != seat_ && (!rounds_[round].is_closed || leads_to_first(peer))) send_subtotal(peer, round);
+    if (peer != seat_ && (!rounds_[round].is_closed || leads_to_first(peer)))
+      send_subtotal(peer, round);
   }
   add_top(round, seat_, share_of(seat_, *below.count));
 }
 
 void Barrier::add_top(Round round, Seat from, const Count& count) {
   Sum& top = rounds_[round].top;
-  if (add(top, from, count) && top.seats.size() == above_.size()) finish(round, std::move(*top.count));
+  if (add(top, from, count) && top.seats.size() == above_.size())
+    finish(round, std::move(*top.count));
 }
 
 void Barrier::finish(Round round, Count total) {
@@ -164,7 +166,17 @@ void Barrier::receive(const Contact& sender, const RoundMessage& message) {
   }
 }
 
+// While the workers start. The first round would wake the links one after another.
+void Barrier::wake_links() {
+  for (const std::vector<Seat>* seats : {&above_, &children_}) {
+    for (const Seat seat : *seats) {
+      if (seat != seat_) context_.directory.send(seat, Pulse{}, Lane::kStep);
+    }
+  }
+}
+
 void Barrier::chase() {
+  if (!std::exchange(has_woken_links_, true) && is_tree() && !in_pod_) wake_links();
   std::erase_if(wanted_, [&](Round round) {
     return total(round) != nullptr && is_complete(rounds_[round].below);
   });
@@ -172,7 +184,7 @@ void Barrier::chase() {
     State& state = rounds_[round];
     // The longer a round has stood, the likelier that somebody is late, and nothing lost.
     const Duration stood = context_.now - state.wanted;
-    const Duration gap = group_.count > context_.settings.barrier.top_seats
+    const Duration gap = is_tree()
                              ? std::clamp<Duration>(stood, kHeartbeat, kLongestGapBetweenQuestions)
                              : kHeartbeat;
     if (!state.asking.allows(context_.now, gap)) continue;

@@ -90,6 +90,7 @@ class Barrier {
     std::map<Seat, std::uint32_t> attempts;  // at getting a large count again
   };
 
+  bool is_tree() const { return group_.count > context_.settings.barrier.top_seats; }
   bool is_child(Seat seat) const { return std::ranges::count(children_, seat) > 0; }
   bool leads_to_first(Seat branch) const { return tree_.is_within(group_.first, branch); }
   Count share_of(Seat branch, const Count& count) const;
@@ -105,6 +106,7 @@ class Barrier {
   bool answer(Seat asker, Round round, WantCount want);
   bool lacks(const State& state, Seat from) const;
   void ask(Seat whom, Round round, bool again = false);
+  void wake_links();
 
   Context& context_;
   RoundPost post_;
@@ -115,6 +117,7 @@ class Barrier {
   std::optional<Seat> parent_ = tree_.parent(seat_);
   std::vector<Seat> above_ = parent_ ? std::vector{*parent_} : tree_.top();
   std::vector<Seat> children_ = tree_.children(seat_);
+  bool has_woken_links_ = false;
   Round floor_{};
   std::map<Round, State> rounds_;
   std::set<Round> wanted_;

@@ -9,7 +9,8 @@ namespace {
 // each than a seat has in the barrier of one pod.
 constexpr std::size_t kLinksOfAKind = 8;
 
-// Places count from the middle of a pod, since its officers sit at one end and keepers at the other.
+// Places count from the middle of a pod, since its officers sit at one end and keepers at the
+// other.
 Seat seat_at(Range<Seat> seats, std::size_t place) {
   return seats.first + (place + seats.count / 2) % seats.count;
 }
@@ -44,7 +45,7 @@ BarrierTree::BarrierTree(const Seating& seating, Range<Seat> group, BarrierShape
       limbs_{follows_pods_ ? pods_.count : group.count, shape} {
   if (follows_pods_ && pods_.count > shape.top_seats) {
     limbs_.shape = {std::min(shape.top_seats, kLinksOfAKind),
-                       std::min(shape.fan_out, kLinksOfAKind)};
+                    std::min(shape.fan_out, kLinksOfAKind)};
   }
 }
 
@@ -53,8 +54,7 @@ std::size_t BarrierTree::limb_of(Seat seat) const {
 }
 
 Range<Seat> BarrierTree::seats_of(std::size_t limb) const {
-  return follows_pods_ ? seating_.seats(pods_.first + limb)
-                       : Range<Seat>{group_.first + limb, 1};
+  return follows_pods_ ? seating_.seats(pods_.first + limb) : Range<Seat>{group_.first + limb, 1};
 }
 
 Seat BarrierTree::head_of(std::size_t limb) const { return seat_at(seats_of(limb), 0); }

@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <list>
 #include <ranges>
+#include <span>
 
+#include "protocol/membership/ring.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/observations/trace_entries.hpp"
 
 namespace polder {
 namespace {
+
+// It also runs a member of the store.
+constexpr std::size_t kOfficesInAKeeper = 3;
 
 // Dealing can leave a pod short of domains that another pod has to spare. This trades machines
 // wherever that helps.
@@ -67,6 +72,30 @@ void complete(std::vector<PodView>& views, std::list<Volunteer>& spares) {
     }
     for (std::size_t at = 0; at < seats.size(); ++at) {
       if (is_empty(seats[at])) seats[at] = least_loaded(views[pod], at, machines);
+    }
+  }
+}
+
+// The first seats of a pod are its leader's and deputies', and in a large pod those have much to
+// do. Each goes to a machine in the domain with the fewest offices so far, and among those to the
+// first in the list of hosts: its block has joined through it, so its links are awake.
+void spread_offices(const Seating& seating, const std::map<MachineId, std::size_t>& movable,
+                    std::vector<PodView>& views) {
+  std::map<std::string, std::size_t> offices;
+  for (const Member& keeper : Roster(seating, {views.front()}).keepers())
+    offices[keeper.domain] = kOfficesInAKeeper;
+  const auto may_move = [&](const Member& member) { return movable.contains(member.id); };
+  for (std::size_t place = 0; place <= kDeputies; ++place) {
+    for (PodView& view : views | std::views::filter(has_ring)) {
+      const std::span before = std::span(view.seats).first(place);
+      const auto burden = [&](const Member& member) {
+        return std::tuple(std::ranges::count(before, member.domain, &Member::domain),
+                          offices[member.domain], movable.at(member.id));
+      };
+      auto candidates = view.seats | std::views::drop(place) | std::views::filter(may_move);
+      Member& officer = view.seats[place];
+      if (may_move(officer)) std::swap(officer, *std::ranges::min_element(candidates, {}, burden));
+      ++offices[officer.domain];
     }
   }
 }
@@ -141,13 +170,19 @@ std::vector<PodView> seat_machines(const Settings& settings,
       return try_seat(volunteer.member, 0, at, true);
     });
   });
-  // There a machine keeps the envoys that it joined through, and their links are awake.
-  std::erase_if(pool, [&](const Volunteer& volunteer) {
-    const std::optional<std::size_t> number = volunteer.host_number;
-    return number && !volunteer.standby && !volunteer.exclusion &&
-           volunteers.size() >= settings.machines &&
-           try_seat(volunteer.member, *number % views.size(), *number / views.size(), true);
-  });
+  std::map<MachineId, std::size_t> movable;  // with their numbers
+  std::multimap<std::size_t, std::list<Volunteer>::iterator> listed;
+  for (auto one = pool.begin(); one != pool.end() && volunteers.size() >= settings.machines;
+       ++one) {
+    movable[one->member.id] = one->host_number.value_or(volunteers.size());
+    if (one->host_number && !one->standby && !one->exclusion)
+      listed.emplace(*one->host_number, one);
+  }
+  // There a machine keeps the envoys that it joined through, and their links are awake. Of two in
+  // one domain the first stays, as it may be an envoy.
+  for (const auto& [number, one] : listed) {
+    if (try_seat(one->member, number % views.size(), number / views.size(), true)) pool.erase(one);
+  }
   for (const bool choosy : {true, false}) {
     for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
       for (std::size_t pod = 0; pod < views.size(); ++pod) {
@@ -161,6 +196,7 @@ std::vector<PodView> seat_machines(const Settings& settings,
     }
   }
   complete(views, pool);
+  spread_offices(seating, movable, views);
   return views;
 }
 

@@ -15,7 +15,8 @@ std::map<Seat, const Volunteer*> last_holders(const Settings& settings,
 // Those keep their seats. Then the founders go to pod 0, where the keepers belong, and others back
 // to where their files are. The rest are dealt around the pods, host by host, which spreads each
 // pod over the domains. Too few machines are shared evenly among the pods, and some fill several
-// seats. Each pod needs one.
+// seats. Each pod needs one. The offices of large pods go to different domains, and not the
+// keepers'.
 std::vector<PodView> seat_machines(const Settings& settings,
                                    const std::vector<Volunteer>& volunteers, const Plan& plan);
 

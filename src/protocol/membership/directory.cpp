@@ -4,6 +4,7 @@
 
 #include "model/codec.hpp"
 #include "protocol/context.hpp"
+#include "protocol/leaders/pod_tree.hpp"
 #include "protocol/messages/keys.hpp"
 
 namespace polder {
@@ -55,6 +56,9 @@ void Directory::begin(Plan& plan, std::optional<std::size_t> host_number) {
   has_read_roll_ = unwatched_count() == 0;
   const auto dealt = static_cast<Pod>(host_number.value_or(0) % context_.seating.pods().count);
   if (needs_roll() && !knows(dealt)) likeliest_pod_ = dealt;
+  // So one round trip brings all that it needs to take its seat.
+  if (!likeliest_pod_ || host_number >= context_.settings.machines) return;
+  for (const Pod pod : surroundings(dealt, context_.settings.shape)) knows(pod);
 }
 
 std::size_t Directory::unwatched_count() const {

@@ -19,6 +19,7 @@
 #include "os/process/thread_time.hpp"
 #include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/ownership.hpp"
+#include "protocol/membership/ring.hpp"
 #include "protocol/membership/storage_watch.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/seating.hpp"
@@ -327,8 +328,19 @@ Time Driver::next_turn() const {
 void Driver::await_turn(Time due) {
   turn_.expires_at(due);
   turn_.async_wait([this](std::error_code moved) {
-    if (!moved) on_turn();
+    if (moved) return;
+    watch_turn();
+    on_turn();
   });
+}
+
+// Only where pods have rings, whose leaders note their members' silences.
+void Driver::watch_turn() {
+  const Settings& settings = options_.settings;
+  if (exit_began_ || settings.machines <= kLargestPodWithoutRing * settings.shape.pod_count())
+    return;
+  if (auto note = turn_watch_.begin_turn(clock() - turn_.expiry(), thread_cpu_time()))
+    reporter_.record(std::move(*note), self_.member.name);
 }
 
 void Driver::on_ring() {

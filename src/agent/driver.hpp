@@ -12,6 +12,7 @@
 #include "agent/results/recorder.hpp"
 #include "agent/watches/memory_watch.hpp"
 #include "agent/watches/store_examiner.hpp"
+#include "agent/watches/turn_watch.hpp"
 #include "agent/workers/busy_wait.hpp"
 #include "agent/workers/workers.hpp"
 #include "control/control.hpp"
@@ -47,6 +48,7 @@ class Driver {
  private:
   Duration disk_standstill();
   void watch_disk();
+  void watch_turn();
   [[noreturn]] void abandon_disk(const std::string& why);
   std::vector<std::string> elders() const;
   void connect();
@@ -106,6 +108,7 @@ class Driver {
   BusyWait busy_wait_{loop_, workers_};
   MemoryWatch memory_watch_{arena_, workers_, reporter_, self_.member.name};
   StoreExaminer store_examiner_;
+  TurnWatch turn_watch_{options_.settings.dead_after / 2};
   std::optional<Network> network_;
   std::optional<NetworkFaultFilter> network_faults_;  // only in a drill
   std::unique_ptr<Control> control_;

@@ -1,0 +1,22 @@
+#include "agent/watches/turn_watch.hpp"
+
+#include <gmock/gmock.h>
+
+namespace polder {
+namespace {
+
+using testing::Pair;
+
+TEST(TurnWatch, NotesRecordsAndNearMissesWithTheWorkThatWentIntoThem) {
+  TurnWatch watch(350ms);
+  EXPECT_FALSE(watch.begin_turn(90ms, 1s));
+  EXPECT_THAT(watch.begin_turn(200ms, 1003ms).value().numbers,
+              testing::ElementsAre(Pair("cpu_ms", 3), Pair("late_ms", 200)));
+  EXPECT_FALSE(watch.begin_turn(190ms, 2s));
+  EXPECT_TRUE(watch.begin_turn(900ms, 2s));
+  EXPECT_TRUE(watch.begin_turn(400ms, 2s));
+  EXPECT_FALSE(watch.begin_turn(300ms, 2s));
+}
+
+}  // namespace
+}  // namespace polder

@@ -36,6 +36,7 @@ class Lookups : public testing::Test {
     listed_.clear();
     sent_to_.clear();
     for (directory_.think(); !context_.effects.empty(); directory_.think()) {
+      ++round_trips_;
       for (const Effect& effect : std::exchange(context_.effects, {})) {
         if (const auto* list = std::get_if<effect::ListStore>(&effect)) {
           listed_.push_back(list->prefix);
@@ -59,6 +60,7 @@ class Lookups : public testing::Test {
   MemoryStore store_;
   Context context_{{.shape = {{kPods, 3}}, .machines = 3 * kPods}, machine(7), Time{}, heap()};
   Directory& directory_ = context_.directory;
+  int round_trips_ = 0;
   std::vector<std::string> listed_;
   std::vector<std::string> sent_to_;
 };
@@ -71,7 +73,13 @@ class Dealt : public Lookups {
 using SeatedAsDealt = Dealt<42>;
 using SeatedElsewhere = Dealt<43>;
 
-TEST_F(SeatedAsDealt, AMachineNeedsNoRoll) { EXPECT_THAT(listed_, ElementsAre(keys::pod(Pod{2}))); }
+TEST_F(SeatedAsDealt, OneRoundTripBringsAllThatAMachineNeedsForItsSeat) {
+  EXPECT_EQ(round_trips_, 1);
+  EXPECT_EQ(directory_.appointment(), Pod{2});
+  for (const Pod pod : surroundings(Pod{2}, context_.settings.shape))
+    EXPECT_TRUE(directory_.knows(pod));
+  EXPECT_THAT(listed_, testing::Each(testing::StartsWith(keys::kPods)));
+}
 
 TEST_F(SeatedElsewhere, AMachineFindsItsPodInTheRoll) {
   EXPECT_EQ(directory_.appointment(), Pod{2});

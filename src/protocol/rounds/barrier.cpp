@@ -50,8 +50,11 @@ void Barrier::contribute(Round round, const Count& own, bool is_closed) {
   add_below(round, seat_, own);
 }
 
-void Barrier::want(Round round, Duration patience) {
-  if (round <= floor_ || !wanted_.insert(round).second) return;
+void Barrier::want(Round round, Duration patience, Need need) {
+  if (round <= floor_) return;
+  const auto [known, is_new] = wanted_.try_emplace(round, need);
+  if (!is_new && need <= known->second) return;
+  known->second = need;
   rounds_[round].wanted = context_.now;
   const Time due = rounds_[round].contributed.value_or(context_.now) + patience;
   rounds_[round].asking.hold_until(due);
@@ -129,7 +132,8 @@ bool Barrier::answer(Seat asker, Round round, WantCount wanted) {
   } else if (!is_child(asker) && is_complete(state.below)) {
     send_subtotal(asker, round, wanted);
   } else {
-    want(round, Duration::zero());
+    // Or one late seat would have the whole tree ask for a total that one seat needs.
+    want(round, Duration::zero(), is_tree() && !is_child(asker) ? Need::kSubtotal : Need::kTotal);
     return false;
   }
   return true;
@@ -177,10 +181,12 @@ void Barrier::wake_links() {
 
 void Barrier::chase() {
   if (!std::exchange(has_woken_links_, true) && is_tree() && !in_pod_) wake_links();
-  std::erase_if(wanted_, [&](Round round) {
-    return total(round) != nullptr && is_complete(rounds_[round].below);
+  std::erase_if(wanted_, [&](const auto& entry) {
+    const auto [round, need] = entry;
+    return (need == Need::kSubtotal || total(round) != nullptr) &&
+           is_complete(rounds_[round].below);
   });
-  for (const Round round : wanted_) {
+  for (const auto& [round, need] : wanted_) {
     State& state = rounds_[round];
     // The longer a round has stood, the likelier that somebody is late, and nothing lost.
     const Duration stood = context_.now - state.wanted;
@@ -189,6 +195,7 @@ void Barrier::chase() {
                              : kHeartbeat;
     if (!state.asking.allows(context_.now, gap)) continue;
     for (const Seat child : children_) ask(child, round);
+    if (need == Need::kSubtotal) continue;
     for (const Seat above : above_) ask(above, round);
   }
 }

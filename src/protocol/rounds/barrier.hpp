@@ -63,8 +63,10 @@ class Barrier {
   // Lines go only towards the group's first seat. The senders are those to this seat and below it.
   const Count* total(Round round) const;
 
-  // Keep asking for what is missing until the total is here. Patience runs from the own count.
-  void want(Round round, Duration patience);
+  enum class Need : std::uint8_t { kSubtotal, kTotal };
+
+  // Keep asking for what is missing until the need is met. Patience runs from the own count.
+  void want(Round round, Duration patience, Need need = Need::kTotal);
 
   void receive(const Contact& sender, const RoundMessage& message);
   void chase();
@@ -120,7 +122,7 @@ class Barrier {
   bool has_woken_links_ = false;
   Round floor_{};
   std::map<Round, State> rounds_;
-  std::set<Round> wanted_;
+  std::map<Round, Need> wanted_;
 };
 
 }  // namespace polder

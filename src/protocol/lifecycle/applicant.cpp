@@ -1,9 +1,14 @@
 #include "protocol/lifecycle/applicant.hpp"
 
+#include <ranges>
+#include <span>
+
 #include "model/codec.hpp"
 #include "protocol/lifecycle/chain.hpp"
 #include "protocol/lifecycle/planner.hpp"
+#include "protocol/membership/ring.hpp"
 #include "protocol/messages/keys.hpp"
+#include "protocol/store/uplinks.hpp"
 
 namespace polder {
 namespace {
@@ -72,9 +77,18 @@ std::vector<std::string> Applicant::block() const {
   const std::optional<Pod> pod = directory.is_spare() ? home() : directory.appointment();
   std::vector<std::string> block;
   if (!pod || !context_.roster->has(*pod)) return block;
-  for (Member& member : machines_by_office(context_.roster->view(*pod))) {
-    block.push_back(std::move(member.address));
+  const PodView& view = context_.roster->view(*pod);
+  std::vector<Member> machines = machines_by_office(view);
+  // The leader of a ring has enough to do. The deputies keep their places, and so their keepers.
+  if (has_ring(view) && machines.size() > store::kEnvoys) {
+    const auto deputies = std::span(machines).subspan(1, kDeputies);
+    const auto others = machines | std::views::drop(store::kEnvoys);
+    const auto relief = std::ranges::find_if(others, [&](const Member& other) {
+      return std::ranges::count(deputies, other.domain, &Member::domain) == 0;
+    });
+    if (relief != others.end()) std::swap(machines.front(), *relief);
   }
+  for (Member& member : machines) block.push_back(std::move(member.address));
   return block;
 }
 

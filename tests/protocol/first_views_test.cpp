@@ -29,7 +29,7 @@ TEST(FirstViews, GiveNoHostTwoOfficesAndKeepersHostsNone) {
   for (int trial = 0; trial < 40; ++trial) {
     const auto pods = static_cast<std::uint32_t>(2 + random() % 15);
     const Settings settings{.shape = {{pods, 64}}, .machines = 64 * pods};
-    const std::size_t hosts = 6 * pods + 3 + random() % 100;
+    const std::size_t hosts = 8 * pods + 3 + random() % 100;
     std::vector<Volunteer> fleet = fleet_of(settings.machines, hosts, trial % 2 == 1);
     std::ranges::shuffle(fleet, random);
     const std::vector<PodView> views = seat_machines(settings, fleet, {});
@@ -37,10 +37,10 @@ TEST(FirstViews, GiveNoHostTwoOfficesAndKeepersHostsNone) {
     std::vector<Member> officers = Roster({settings.shape, settings.machines}, views).keepers();
     std::set<MachineId> seated;
     for (const PodView& view : views) {
-      std::copy_n(machines_by_office(view).begin(), 3, std::back_inserter(officers));
+      std::copy_n(machines_by_office(view).begin(), 4, std::back_inserter(officers));
       for (const Member& member : view.seats) seated.insert(member.id);
     }
-    EXPECT_EQ(count_domains(officers), 3 + 3 * pods) << pods << " pods on " << hosts;
+    EXPECT_EQ(count_domains(officers), 3 + 4 * pods) << pods << " pods on " << hosts;
     EXPECT_EQ(seated.size(), settings.machines);
   }
 }

@@ -8,6 +8,7 @@
 #include "protocol/membership/ring.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/observations/trace_entries.hpp"
+#include "protocol/store/uplinks.hpp"
 
 namespace polder {
 namespace {
@@ -76,16 +77,16 @@ void complete(std::vector<PodView>& views, std::list<Volunteer>& spares) {
   }
 }
 
-// The first seats of a pod are its leader's and deputies', and in a large pod those have much to
-// do. Each goes to a machine in the domain with the fewest offices so far, and among those to the
-// first in the list of hosts: its block has joined through it, so its links are awake.
+// In a pod with a ring, the first seats are the leader's and the envoys', of whom two are deputies.
+// Each goes to a machine in the domain with the fewest offices so far, and among those to the first
+// in the list of hosts: its block has joined through it, so its links are awake.
 void spread_offices(const Seating& seating, const std::map<MachineId, std::size_t>& movable,
                     std::vector<PodView>& views) {
   std::map<std::string, std::size_t> offices;
   for (const Member& keeper : Roster(seating, {views.front()}).keepers())
     offices[keeper.domain] = kOfficesInAKeeper;
   const auto may_move = [&](const Member& member) { return movable.contains(member.id); };
-  for (std::size_t place = 0; place <= kDeputies; ++place) {
+  for (std::size_t place = 0; place <= store::kEnvoys; ++place) {
     for (PodView& view : views | std::views::filter(has_ring)) {
       const std::span before = std::span(view.seats).first(place);
       const auto burden = [&](const Member& member) {

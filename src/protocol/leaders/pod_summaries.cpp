@@ -26,6 +26,10 @@ constexpr Duration kFirstGuessAtSaveCost = 10ms;
 // With this interval a crash costs under 10 s, the restart included.
 constexpr Duration kShortReplay = 7s;
 
+bool is_news(const Outlook& outlook, const Outlook& before) {
+  return outlook.is_urgent || outlook.floor != before.floor || before.is_urgent;
+}
+
 }  // namespace
 
 // The leader of a ring has enough to do. Positions travel up, and the root names lines by them.
@@ -111,8 +115,8 @@ void PodSummaries::learn(Bulletin bulletin) {
   learn(std::move(bulletin.summaries));
   if (!bulletin.outlook || bulletin.outlook->edition <= outlook_.edition) return;
   const Outlook before = std::exchange(outlook_, *bulletin.outlook);
-  if (outlook_.is_urgent || outlook_.floor != before.floor || before.is_urgent) {
-    news_ = context_.stirred = true;
+  if (is_news(outlook_, before)) {
+    has_news_for_all_ = context_.stirred = true;
   }
 }
 
@@ -123,8 +127,8 @@ void PodSummaries::learn(std::vector<Summary> summaries) {
     if (summary.edition <= known.edition) continue;
     context_.directory.hear_of(summary.pod, summary.edition.first);
     if (summary.standing != known.standing || summary.standing.condition.pressed) {
-      news_ = context_.stirred = true;
-      news_from_below_ = news_from_below_ || is_in_branch(summary.pod, pod_);
+      news_.insert(summary.pod);
+      context_.stirred = true;
     }
     replace(std::move(summary));
   }
@@ -142,22 +146,23 @@ void PodSummaries::publish(Summary own) {
   const Summary& known = this->own();
   if (own.standing != known.standing ||
       (own.reach != known.reach && own.standing.condition.pressed)) {
-    news_ = news_from_below_ = true;
+    news_.insert(pod_);
   }
   own.edition = {context_.roster->view(pod_).number, known.edition.second + 1};
   own.rollbacks = context_.roster->view(pod_).rollbacks;
   replace(std::move(own));
 }
 
+bool PodSummaries::concerns(Pod pod, Pod neighbour) const {
+  if (neighbour < pod_) return is_in_branch(pod, pod_);
+  return concerns_.at(neighbour).contains(pod) && !is_in_branch(pod, neighbour);
+}
+
 void PodSummaries::send(Pod to) {
   Bulletin bulletin{{}, context_.decisions};
   const bool is_child = to > pod_;
   for (const Summary& summary : summaries_) {
-    const Pod pod = summary.pod;
-    if (is_child ? concerns_.at(to).contains(pod) && !is_in_branch(pod, to)
-                 : is_in_branch(pod, pod_)) {
-      bulletin.summaries.push_back(summary);
-    }
+    if (concerns(summary.pod, to)) bulletin.summaries.push_back(summary);
   }
   if (is_child) bulletin.outlook = outlook();
   context_.post.send(context_.roster->leader(to), std::move(bulletin));
@@ -202,17 +207,26 @@ void PodSummaries::circulate() {
   decisions.printed_bytes = circulated_.printed_bytes;
   const bool redirected = decisions != circulated_;
   const bool beat = heartbeat_.allows(context_.now, kHeartbeat);
-  if (!beat && !((news_ || redirected) && hurrying_.allows(context_.now, kBurst))) return;
+  const bool has_news = has_news_for_all_ || !news_.empty();
+  if (!beat && !((has_news || redirected) && hurrying_.allows(context_.now, kBurst))) return;
+  // Any pod's news may have moved the outlook.
+  const Outlook before = std::exchange(circulated_outlook_, outlook());
+  const bool is_for_all =
+      has_news_for_all_ || (has_news && (!has_ring(context_.roster->view(pod_)) ||
+                                         is_news(circulated_outlook_, before)));
   beats_ += beat ? 1 : 0;
   for (const Pod pod : neighbours_) {
     if (beat) check_neighbour(pod);
     const bool is_down = pod > pod_;
     const std::size_t beats = beats_between_bulletins(context_.roster->view(pod_), is_down);
     const bool is_due = beat && (beats_ + index(pod)) % beats == 0;
-    if (is_due || redirected || (is_down ? news_ : news_from_below_)) send(pod);
+    const auto concerns_it = [&](Pod source) { return concerns(source, pod); };
+    if (is_due || redirected || (is_down && is_for_all) || std::ranges::any_of(news_, concerns_it))
+      send(pod);
   }
   circulated_ = context_.decisions;
-  news_ = news_from_below_ = false;
+  has_news_for_all_ = false;
+  news_.clear();
 }
 
 bool PodSummaries::is_any_log_full() const {

@@ -63,6 +63,7 @@ class PodSummaries {
   bool sees_all(Level level = kJobLevel) const;
   Outlook outlook() const;
   std::vector<Summary> with_watched_summaries(std::set<Pod> pods) const;
+  bool concerns(Pod pod, Pod neighbour) const;
   void send(Pod to);
   void check_neighbour(Pod pod);
 
@@ -76,8 +77,9 @@ class PodSummaries {
   Outlook outlook_;
   CrashRate crash_rate_;
   JobDecisions circulated_;
-  bool news_from_below_ = false;
-  bool news_ = false;
+  Outlook circulated_outlook_;
+  std::set<Pod> news_;  // of these pods, since the last bulletins
+  bool has_news_for_all_ = false;
   std::size_t beats_ = 0;
   Throttle heartbeat_;
   Throttle hurrying_;

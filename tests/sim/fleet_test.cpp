@@ -34,6 +34,14 @@ TEST(CrowdedHosts, EvictOnlyWhoHasCrashedAndThatWithinASecond) {
   EXPECT_THAT(report.restarts, testing::SizeIs(4));
 }
 
+TEST(CrowdedHosts, AreProtectedSoonAfterACrashInEveryPod) {
+  const StormReport report =
+      run_storm({.machines = 256, .has_slow_cores = false, .hits_every_pod = true});
+  EXPECT_EQ(report.evicted_alive, 0);
+  EXPECT_THAT(report.restarts, testing::SizeIs(4));
+  EXPECT_THAT(report.all_protected, testing::Optional(testing::Lt(10s)));
+}
+
 // Two pods of 24 with no spare, whose steps take about 4 ms.
 class TwoRings : public testing::Test, Observer {
  protected:
@@ -104,23 +112,23 @@ void expect_within(const RoleCosts& costs, const std::map<std::string, Rate>& bu
 
 TEST_P(Roles, KeepToTheirBudgets) {
   const RoleReport report = measure_roles(GetParam(), 1);
-  expect_within(report.stepping, {{"root", {800, 800e3}},
-                                  {"leader", {700, 750e3}},
-                                  {"deputy", {300, 80e3}},
-                                  {"keeper", {150, 40e3}},
-                                  {"member", {200, 40e3}},
+  expect_within(report.stepping, {{"root", {600, 700e3}},
+                                  {"leader", {600, 700e3}},
+                                  {"deputy", {160, 70e3}},
+                                  {"keeper", {100, 30e3}},
+                                  {"member", {160, 30e3}},
                                   {"spare", {15, 3e3}}});
-  expect_within(report.waiting, {{"root", {450, 400e3}},
-                                 {"leader", {420, 400e3}},
-                                 {"deputy", {150, 40e3}},
-                                 {"keeper", {100, 15e3}},
-                                 {"member", {150, 20e3}},
+  expect_within(report.waiting, {{"root", {330, 400e3}},
+                                 {"leader", {330, 400e3}},
+                                 {"deputy", {100, 40e3}},
+                                 {"keeper", {60, 15e3}},
+                                 {"member", {100, 20e3}},
                                  {"spare", {15, 3e3}}});
-  expect_within(report.recovering, {{"root", {850, 850e3}},
-                                    {"leader", {850, 850e3}},
-                                    {"deputy", {450, 100e3}},
-                                    {"keeper", {450, 60e3}},
-                                    {"member", {450, 60e3}},
+  expect_within(report.recovering, {{"root", {700, 800e3}},
+                                    {"leader", {800, 850e3}},
+                                    {"deputy", {300, 100e3}},
+                                    {"keeper", {150, 50e3}},
+                                    {"member", {300, 60e3}},
                                     {"spare", {25, 4e3}}});
 }
 

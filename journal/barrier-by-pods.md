@@ -8,7 +8,7 @@ This goes on from [the storm of leaders](storm-of-leaders.md). With rings, 4,096
 - **The plan moved envoys.** On 456 hosts, places 0 and 57 of a block share a host, and a pod takes only one of them. The planner chose by name, and filled the hole with a machine of another block. In the real run 18 hosts got two leaders each, and lost 18 of those 36. Hosts with one lost 2 of 28.
 - **A leader was also an envoy,** at 66 messages a second.
 
-All figures below are the simulator's, mostly of one seed. Nothing here has run on real machines.
+All figures below are the simulator's, mostly of one seed. Real agents have run this only as 130 processes of one host.
 
 ## The tree
 
@@ -59,6 +59,7 @@ This is `polder-sim --scale 4096 --storm 200` without slow cores, in seconds. Ea
 | offices go to hosts that have none, and to the block's envoys first | 3.9 | 6.4 | 13.4 |
 | a machine asks for its pod and the neighbours in one round trip | 4.2 | 6.6 | 13.5 |
 
+The gain of the offices may be less on real machines. A real list of hosts has the founders trade places before the plan, so pods 0 to 2 keep their first envoys anyway. The simulated list does not.
 At 1,024 machines all of these took 12.2 to 12.4 s, with three seeds each: there nearly every pair of hosts has a tunnel that is awake.
 
 We expected chains of cold links to be most of the start, and in this rig they are not. Only the two changes to the seating gain anything. The barrier's questions already wake its links side by side, and the simulated store answers in 3 ms.

@@ -165,10 +165,11 @@ def open_lab(folder, names, kind=Lab):
 
 def stand_in_of(job, machine):
     """The process on the head node that represents an entry of the status's "machines"."""
-    wanted = f"stand-in\0--dir={machine['dir']}\0"
+    wanted = f"\0--dir={machine['dir']}\0"
     for pid in job.processes():
         with contextlib.suppress(OSError):
-            if Path(f"/proc/{pid}/cmdline").read_text().endswith(wanted):
+            command = Path(f"/proc/{pid}/cmdline").read_text()
+            if "\0stand-in\0" in command and wanted in command:
                 return pid
     raise LookupError(wanted)
 

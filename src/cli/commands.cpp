@@ -9,6 +9,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/signals.hpp"
+#include "cli/remote/transport/stand_in.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/page.hpp"
 #include "cli/status/status_json.hpp"
@@ -67,7 +68,10 @@ void send_signal(const MachineStatus& machine, int number) {
   }
   const pid_t process = machine.report.pid;
   const auto is_sent_or_needless = [&] {
-    if (DirectoryLock::signal(process, machine.directory, number)) return true;
+    if (number == SIGTERM && !machine.report.remote_host.empty()
+            ? remote::ask_to_drain(process, machine.directory)
+            : DirectoryLock::signal(process, machine.directory, number))
+      return true;
     const std::optional<MachineStatus> now = read_machine_status(machine.directory);
     return !now || !now->present || now->report.pid != process;
   };
@@ -139,8 +143,9 @@ int stop_job(const fs::path& directory) {
   const std::optional<pid_t> runner = DirectoryLock::holder(directory);
   // Asking again reaches the machines that have started since.
   for (; !job.has_ended(); job = require_job(directory)) {
+    std::set<pid_t> asked;  // a stand-in has many machines
     for (const MachineStatus& machine : job.machines) {
-      if (machine.live) send_signal(machine, SIGUSR1);
+      if (machine.live && asked.insert(machine.report.pid).second) send_signal(machine, SIGUSR1);
     }
     pause_briefly();
   }

@@ -87,7 +87,8 @@ int dispatch(int count, char** words) {
 
   // The parts of a launcher's connection to a machine on another host.
   CLI::App& stand_in = *app.add_subcommand("stand-in")->group("");
-  add_directory(stand_in, path);
+  std::vector<std::filesystem::path> folders;
+  stand_in.add_option("--dir", folders)->required();
   CLI::App& trunk = *app.add_subcommand("trunk")->group("");
   CLI::App& hub = *app.add_subcommand("hub")->group("");
   CLI::App& relay = *app.add_subcommand("relay")->group("");
@@ -118,7 +119,7 @@ int dispatch(int count, char** words) {
   if (drain) return drain_machine(path, machine);
   if (drill) return drill_job(drill_options);
   if (check) return check_program(check_options);
-  if (stand_in) return remote::run_stand_in(path);
+  if (stand_in) return remote::run_stand_in(folders);
   if (trunk && !run_options.program.empty()) return remote::run_trunk(run_options.program);
   if (hub) return remote::run_hub();
   if (relay) return remote::run_relay();

@@ -182,7 +182,7 @@ def test_a_drain_outlasts_the_stand_in_that_was_asked(lab, launch, ticker):
     stand_in = stand_in_of(job, next(machine for machine in machines if machine["host"] == "d"))
     os.kill(stand_in, signal.SIGSTOP)
     drain = subprocess.Popen([*lab.on(HEAD), program("polder"), "drain", "--dir", "job", "d"])
-    wait_until(lambda: is_pending(stand_in, signal.SIGTERM), "the request")
+    wait_until(lambda: is_pending(stand_in, signal.SIGRTMIN), "the request")
     os.kill(stand_in, signal.SIGKILL)
     assert drain.wait(60) == 0
     assert_stays_away(job, "d")

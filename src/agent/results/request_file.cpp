@@ -10,7 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kRequestFile = "results-due";
 constexpr const char* kInstructionsFile = "results-folder";
 
 }  // namespace

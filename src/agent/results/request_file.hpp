@@ -6,6 +6,8 @@
 
 namespace polder::results {
 
+inline constexpr const char* kRequestFile = "results-due";
+
 // From the relay, for a new agent.
 struct Instructions {
   enum class Mode : std::uint8_t {

@@ -8,7 +8,6 @@
 
 #include <array>
 #include <csignal>
-#include <optional>
 
 #include "cli/launch/detach.hpp"
 #include "cli/terminal.hpp"
@@ -50,10 +49,10 @@ AgentProcesses::~AgentProcesses() {
   while (relay_messages()) continue;
 }
 
-pid_t AgentProcesses::start(const std::vector<std::string>& command) {
+pid_t AgentProcesses::start(const std::vector<std::string>& command, std::optional<int> input) {
   std::optional<pid_t> group;
   if (one_group_) group = groups_.empty() ? 0 : groups_.begin()->second;
-  const pid_t pid = detach(command, {.error = messages_out_.get()}, group);
+  const pid_t pid = detach(command, {.input = input, .error = messages_out_.get()}, group);
   groups_[pid] = group.value_or(0) == 0 ? pid : *group;
   return pid;
 }
@@ -69,9 +68,13 @@ std::map<pid_t, ProcessEnd> AgentProcesses::wait(Duration patience) {
     pollfd readable{.fd = messages_in_.get(), .events = POLLIN};
     ::poll(&readable, 1, kReapGap / 1ms);
     ended = reap();
-    for (std::size_t count = 0; count < kMessagesAtOnce && relay_messages();) ++count;
+    relay_waiting_messages();
   }
   return ended;
+}
+
+void AgentProcesses::relay_waiting_messages() {
+  for (std::size_t count = 0; count < kMessagesAtOnce && relay_messages();) ++count;
 }
 
 // False if there were none.

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,13 +22,14 @@ class AgentProcesses {
   explicit AgentProcesses(bool one_group);
   ~AgentProcesses();  // kills what is left of every group, and waits until it is gone
 
-  pid_t start(const std::vector<std::string>& command);
+  pid_t start(const std::vector<std::string>& command, std::optional<int> input = {});
   void kill_group_of(pid_t agent);
   void let_go();  // they outlive the launcher, as if it had been killed
   bool empty() const { return groups_.empty(); }
 
   // Relays messages for about this long, and returns early with the agents that have ended.
   std::map<pid_t, ProcessEnd> wait(Duration patience);
+  void relay_waiting_messages();
 
  private:
   bool relay_messages();

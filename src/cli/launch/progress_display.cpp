@@ -44,8 +44,16 @@ void ProgressDisplay::start() {
   });
 }
 
+void ProgressDisplay::take(std::optional<JobStatus> job) {
+  const std::scoped_lock lock(mutex_);
+  given_ = std::move(job);
+}
+
 void ProgressDisplay::look() {
-  const std::optional<JobStatus> job = read_job_status(options_.directory);
+  std::unique_lock lock(mutex_);
+  std::optional<JobStatus> job = given_;
+  lock.unlock();
+  if (!job) job = read_job_status(options_.directory);
   if (!job) return;
   account_.observe(*job, std::chrono::system_clock::now());
   bool speaks_for_job = has_launcher(options_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fstream>
+#include <mutex>
 #include <thread>
 
 #include "cli/launch/run_options.hpp"
@@ -18,6 +19,9 @@ class ProgressDisplay {
   // Shows progress and hints, from a thread of its own.
   void start();
 
+  // From a launcher that knows it, so that no folder need be read. None if it no longer does.
+  void take(std::optional<JobStatus> job);
+
   // Gives the summary and the trace, if they were asked for.
   void finish();
 
@@ -30,6 +34,8 @@ class ProgressDisplay {
   TimeAccount account_;
   Superstep expected_origin_{};  // until the run has begun
   std::set<std::string> hints_shown_;
+  std::mutex mutex_;
+  std::optional<JobStatus> given_;  // under the mutex
   std::jthread thread_;
 };
 

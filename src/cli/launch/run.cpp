@@ -66,6 +66,33 @@ std::string memory_budget(const RunOptions& options, const Settings& settings) {
   return text;
 }
 
+// An agent holds most while all its workers wait for their turn to start.
+void check_descriptor_limit(const Settings& settings) {
+  constexpr std::uint64_t kForAWorker = 9;
+  constexpr std::uint64_t kForOtherUses = 32;
+  const std::uint64_t workers = settings.shape.rank_count() / settings.machines;
+  const std::uint64_t least = workers * kForAWorker + kForOtherUses;
+  if (std::cmp_greater_equal(::sysconf(_SC_OPEN_MAX), least)) return;
+  throw UsageError(fmt::format(
+      "{} on a machine need {} open files or more, and `ulimit -n` allows {} on {}. Have its hard "
+      "limit raised, or use more machines",
+      counted(workers, "worker"), least, ::sysconf(_SC_OPEN_MAX), host_name()));
+}
+
+// Names may become known only after the machines have started, as under Kubernetes.
+void await_route(const std::vector<std::string>& join, Duration patience) {
+  const auto has_route = [](const std::string& entry) {
+    return local_ip_towards(parse_address(entry).value_or(HostPort{entry}).host).has_value();
+  };
+  if (join.empty() || std::ranges::any_of(join, has_route)) return;
+  terminal().say(fmt::format("no --join host has a known name and a route yet. Waiting up to {} s",
+                             seconds(patience)));
+  const Time deadline = Time::clock::now() + patience;
+  while (std::ranges::none_of(join, has_route) && Time::clock::now() < deadline &&
+         !signals().ask_to_end())
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+}
+
 int exit_status(const std::optional<Ending>& ending) {
   return ending ? exit_status(ending->outcome) : 0;
 }
@@ -158,10 +185,12 @@ constexpr Duration kFirstPause = std::chrono::seconds(1);
 
 // Launches the job, and again after each halt that resumes at once or that --resume-attempts
 // covers.
-Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
+Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet,
+              ProgressDisplay& display) {
   if (settings.start_over) settings.own_job = name_new_job(options);
   const auto run = [&] {
-    return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
+    return fleet ? run_remotely(options, settings, *fleet, display)
+                 : run_locally(options, settings);
   };
   Duration pause = kFirstPause;
   std::optional<Ending> out_of_reach;  // of a run that may still be going on
@@ -241,6 +270,7 @@ int run_job(RunOptions options) {
   }
   Settings settings = settings_of(options);
   find_program(options.program.front());
+  if (!fleet) check_descriptor_limit(settings);
   // Under `--local` the launcher checks for all its agents.
   const bool is_local_agent = options.job_directory && options.job_directory != options.directory;
   if (!settings.lone && !fleet && !is_local_agent) control::check_etcd(control::find_etcd());
@@ -248,6 +278,7 @@ int run_job(RunOptions options) {
 
   std::optional<AgentOptions> agent;
   if (!fleet && !launches_locally(options)) {
+    if (options.address.empty()) await_route(options.join, settings.cut_off);
     agent = agent_options_of(options);
     agent->settings.has_every_disk = is_local_agent || settings.lone;
     agent->settings.delivers_results =
@@ -275,7 +306,7 @@ int run_job(RunOptions options) {
   progress_display.start();
   const std::optional<Ending> ending =
       agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
-            : launch(options, settings, fleet);
+            : launch(options, settings, fleet, progress_display);
   if (ending && ending->outcome == Outcome::kRefused) {
     put_note_back(options.directory, note);
     give_archive_back();

@@ -288,7 +288,8 @@ bool launches_locally(const RunOptions& options) {
 bool launches_remotely(const RunOptions& options) {
   if (options.job_directory || options.local > 0 || !options.join.empty()) return false;
   const char* nodes = std::getenv("SLURM_JOB_NUM_NODES");
-  return !options.host_file.empty() || (nodes && parse_number(nodes) > 1U);
+  return !options.host_file.empty() || (nodes && parse_number(nodes) > 1U) ||
+         std::getenv("SLURM_JOB_NODELIST_HET_GROUP_1") != nullptr;
 }
 
 std::size_t workers_on_host(const RunOptions& options, const Settings& settings) {

@@ -129,7 +129,8 @@ std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
-  Assignment assignment{host.name, tree_.routes_to(host.name), common_, options_.archive};
+  Assignment assignment{host.name,        tree_.routes_to(host.name), common_,
+                        options_.archive, fleet_.uses_slurm,          settings.cut_off};
   Order& order = assignment.order;
   order.name = slot.name;
   order.host = host.name;

@@ -3,7 +3,7 @@
 
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/launch_tree.hpp"
-#include "cli/remote/transport/stand_in.hpp"
+#include "cli/remote/transport/assignment.hpp"
 
 namespace polder::remote {
 

@@ -12,7 +12,7 @@ struct AgentSlot {
   std::string name;
   unsigned place = 0;  // among the agents of its host
   std::uint64_t workers_on_host = 0;
-  bool is_drained = false;
+  bool is_drained = false;  // or taken from the allocation
   bool was_silent = false;  // when the last run ended
 };
 

@@ -14,6 +14,7 @@ struct Host {
   std::optional<unsigned> slots;  // how many workers it has cores for
   std::string address;            // how other hosts reach it; empty if not looked up
   std::optional<unsigned> gpus;   // for its Slurm steps to ask for
+  std::optional<unsigned> part;   // of a heterogeneous Slurm job
 
   bool operator==(const Host&) const = default;
 };

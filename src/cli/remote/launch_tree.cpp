@@ -16,6 +16,12 @@ constexpr std::size_t kHubsOfBlock = 3;  // one is in use at a time
 
 }  // namespace
 
+std::size_t block_size_for(std::size_t count, unsigned logins) {
+  const auto all = static_cast<double>(count);
+  const double blocks = logins > 0 ? logins : std::max(kLeastLogins, std::sqrt(all));
+  return static_cast<std::size_t>(std::ceil(all / blocks));
+}
+
 LaunchTree::LaunchTree(const RunOptions& options, const Fleet& fleet)
     : ssh_(options.ssh), uses_slurm_(fleet.uses_slurm) {
   std::random_device random;
@@ -26,10 +32,7 @@ LaunchTree::LaunchTree(const RunOptions& options, const Fleet& fleet)
     agents_.resize(hosts_.size());
     ++agents_[place->second];
   }
-  const auto hosts = static_cast<double>(hosts_.size());
-  const double logins =
-      options.logins > 0 ? options.logins : std::max(kLeastLogins, std::sqrt(hosts));
-  block_size_ = static_cast<std::size_t>(std::ceil(hosts / logins));
+  block_size_ = block_size_for(hosts_.size(), options.logins);
 }
 
 Words LaunchTree::login(std::size_t host, std::string_view command) const {

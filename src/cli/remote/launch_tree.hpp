@@ -9,6 +9,9 @@
 
 namespace polder::remote {
 
+// Of so many hosts or machines.
+std::size_t block_size_for(std::size_t count, unsigned logins = 0);
+
 class LaunchTree {
  public:
   LaunchTree(const RunOptions& options, const Fleet& fleet);

@@ -8,16 +8,16 @@
 
 #include "agent/output/line_log.hpp"
 #include "agent/signals.hpp"
-#include "cli/launch/agent_processes.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/results/launcher_results.hpp"
 #include "cli/remote/run_ending.hpp"
+#include "cli/remote/stand_ins.hpp"
+#include "cli/remote/transport/awake_clock.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
-#include "os/process/process.hpp"
 #include "protocol/lifecycle/going_back.hpp"
 
 namespace polder {
@@ -28,6 +28,8 @@ using remote::StandInExit;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 100ms;
+constexpr Duration kClosingLookGap = 20ms;
+constexpr Duration kHoldLookGap = 1s;
 constexpr Duration kExitTime = 5s;  // for agents to sync their disks once the job has ended
 constexpr Duration kKillTime = 3s;  // for a kill to reach every host
 constexpr Duration kLastCallTime = 1s;
@@ -35,14 +37,12 @@ constexpr Duration kFoundingTime = 60s;
 constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
-constexpr int kRestPerLook = 4;  // times as long as it took to read all machines' reports
+constexpr int kRestPerLook = 4;  // times as long as it took to merge all machines' reports
 constexpr std::size_t kHints = 8;
 constexpr unsigned kMaxSuccessions = 20;  // of one machine's stand-ins, which may die as they start
 
 struct RemoteMachine {
-  fs::path directory;  // its stand-in's
-  pid_t stand_in = 0;  // zero while there is none
-  Time due;            // for its next start
+  Time due;  // for its next start
   Duration retry_gap = kFirstRetryGap;
   unsigned successions = 0;
   std::optional<StandInExit> stand_in_exit;  // of its last stand-in
@@ -53,28 +53,30 @@ bool is_awake(const MachineStatus& machine) { return machine.live && !machine.pa
 // One run of the job: from starting its machines until it ends.
 class RemoteRun {
  public:
-  RemoteRun(const RunOptions& options, const Settings& settings, Fleet& fleet)
+  RemoteRun(const RunOptions& options, const Settings& settings, Fleet& fleet,
+            ProgressDisplay& display)
       : options_(options),
         settings_(settings),
         fleet_(fleet),
+        display_(display),
         assignments_(options, settings, fleet) {
     if (!options.collect.empty()) results_.emplace(options, assignments_.run());
   }
+
+  ~RemoteRun() { display_.take(std::nullopt); }
 
   Ending run();
 
  private:
   JobStatus look(Duration patience);
-  void on_end(RemoteMachine& machine, ProcessEnd end);
+  void on_end(const remote::StandIns::End& end);
   void note_saves(const JobStatus& job);
   void note_earlier_finish(const JobStatus& job);
   void mention_held_lines(const JobStatus& job);
   bool may_start_spares() const;
-  void start_stand_in(RemoteMachine& machine);
+  void start_stand_in(std::size_t slot);
   void start_due_machines(const JobStatus& job);
-  void signal_all(int number) const;
   bool is_hidden(const JobStatus& job) const;
-  std::size_t stand_in_count() const;
   bool have_most_ended() const;
   remote::RunSight sight_of(const JobStatus& job) const;
   std::optional<Ending> find_failed_start() const;
@@ -85,11 +87,13 @@ class RemoteRun {
   const RunOptions& options_;
   const Settings& settings_;
   Fleet& fleet_;
+  ProgressDisplay& display_;
   remote::Assignments assignments_;
   std::optional<remote::LauncherResults> results_;
-  std::vector<RemoteMachine> machines_;  // by agent slot
-  Time heard_ = Time::clock::now();      // from a machine with a seat
-  const Time began_ = Time::clock::now();
+  std::vector<RemoteMachine> machines_{fleet_.slots.size()};  // by agent slot
+  remote::AwakeClock clock_;                                  // for these two
+  Time heard_ = clock_.now();                                 // from a machine with a seat
+  const Time began_ = heard_;
   Duration look_time_{};
   bool has_started_ = false;
   bool is_stopping_ = false;
@@ -99,21 +103,24 @@ class RemoteRun {
   // In --dir, until this run is known to have taken its place.
   std::optional<SavedElsewhere> saved_ = saved_elsewhere(options_, hosts_);
   Time held_since_ = Time::clock::now();  // the far future once the user knows
-  std::jthread noting_run_;               // the archive may be slow
-  AgentProcesses processes_{false};
+  Time hold_look_due_;
+  std::jthread noting_run_;  // the archive may be slow
+  remote::StandIns stand_ins_{options_.directory, machines_.size(),
+                              std::max(remote::block_size_for(machines_.size()),
+                                       remote::block_size_for(machines_.size(), options_.logins))};
 };
 
 JobStatus RemoteRun::look(Duration patience) {
-  for (const auto& [pid, end] : processes_.wait(std::max(patience, kRestPerLook * look_time_))) {
-    on_end(*std::ranges::find(machines_, pid, &RemoteMachine::stand_in), end);
-  }
+  for (const auto& end : stand_ins_.wait(std::max(patience, kRestPerLook * look_time_)))
+    on_end(end);
   const Time began = Time::clock::now();
-  JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
+  JobStatus job = merge(stand_ins_.statuses(), true, true);
+  display_.take(job);
   look_time_ = Time::clock::now() - began;
   const auto is_at_work = [&](const MachineStatus& machine) {
     return is_awake(machine) && (job.state == JobState::kStarting || machine.report.status.pod);
   };
-  if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
+  if (std::ranges::any_of(job.machines, is_at_work)) heard_ = clock_.now();
   note_saves(job);
   mention_held_lines(job);
   if (results_) results_->follow(job);
@@ -126,6 +133,8 @@ JobStatus RemoteRun::look(Duration patience) {
 }
 
 void RemoteRun::mention_held_lines(const JobStatus& job) {
+  if (Time::clock::now() < hold_look_due_) return;
+  hold_look_due_ = Time::clock::now() + kHoldLookGap;
   const std::optional<JobId> id = job.id();
   if (!id || !LineLog({options_.directory, {}}, *id).holds_lines())
     held_since_ = Time::clock::now();
@@ -169,44 +178,40 @@ void RemoteRun::note_earlier_finish(const JobStatus& job) {
 // A run may start without its spares, so they must not be the ones that get the saved disks. No run
 // starts without most of its founders.
 bool RemoteRun::may_start_spares() const {
-  const auto founders = std::span(machines_).first(assignments_.founder_count());
-  const auto has_come = [](const RemoteMachine& machine) {
-    return machine.stand_in_exit || (machine.stand_in != 0 && read_report(machine.directory));
-  };
-  return !assignments_.sees_saved_disks() ||
-         2 * std::ranges::count_if(founders, has_come) > std::ssize(founders);
+  std::size_t come = 0;
+  for (std::size_t slot = 0; slot < assignments_.founder_count(); ++slot)
+    come += machines_[slot].stand_in_exit || stand_ins_.has_report(slot);
+  return !assignments_.sees_saved_disks() || 2 * come > assignments_.founder_count();
 }
 
-void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
+void RemoteRun::on_end(const remote::StandIns::End& end) {
+  RemoteMachine& machine = machines_[end.slot];
+  const fs::path& directory = stand_ins_.directory(end.slot);
   // Its agent runs on, and may hold lines and files.
-  const bool is_orphaned = end.signal != 0 && !is_closing_;
+  const bool is_orphaned = end.was_killed && !is_closing_;
   if (is_orphaned && ++machine.successions <= kMaxSuccessions &&
-      leave_succession(machine.directory, assignments_.first(&machine - machines_.data()))) {
-    return start_stand_in(machine);
+      leave_succession(directory, assignments_.first(end.slot))) {
+    return start_stand_in(end.slot);
   }
-  const bool said_how = end.signal == 0 && end.status <= static_cast<int>(StandInExit::kIncomplete);
-  machine.stand_in = 0;
-  machine.stand_in_exit =
-      said_how ? static_cast<StandInExit>(end.status) : StandInExit::kIncomplete;
-  const std::optional<AgentReport> report = read_report(machine.directory);
+  machine.stand_in_exit = end.exit;
+  const std::optional<AgentReport> report = read_report(directory);
   const bool has_joined = report && report->status.started;
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
-  bool& is_drained = fleet_.slots[&machine - machines_.data()].is_drained;
-  is_drained =
-      machine.stand_in_exit == StandInExit::kDrained || (report && report->left && !report->ending);
+  bool& is_drained = fleet_.slots[end.slot].is_drained;
+  is_drained = end.has_lost_host || machine.stand_in_exit == StandInExit::kDrained ||
+               (report && report->left && !report->ending);
   const bool stays_away =
       options_.no_respawn || machine.successions > kMaxSuccessions || is_drained;
   machine.due = stays_away ? Time::max() : Time::clock::now() + machine.retry_gap;
 }
 
-void RemoteRun::start_stand_in(RemoteMachine& machine) {
+void RemoteRun::start_stand_in(std::size_t slot) {
   try {
-    machine.stand_in =
-        processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
+    stand_ins_.take_up(slot);
   } catch (const std::system_error& error) {  // as while Polder is being installed again
     terminal().say(error.what());
-    on_end(machine, {.status = static_cast<int>(StandInExit::kNotStarted)});
+    on_end({slot, StandInExit::kNotStarted});
   }
 }
 
@@ -222,24 +227,19 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
   const std::size_t count = may_start_spares() ? machines_.size() : fleet_.machines;
   for (std::size_t slot = 0; slot < count; ++slot) {
     RemoteMachine& machine = machines_[slot];
-    if (machine.stand_in != 0 || Time::clock::now() < machine.due) continue;
+    if (stand_ins_.is_taken_up(slot) || Time::clock::now() < machine.due) continue;
     if (machine.stand_in_exit && hints.empty()) continue;
     try {
-      leave_assignment(machine.directory, machine.stand_in_exit ? assignments_.again(slot, hints)
-                                                                : assignments_.first(slot));
+      leave_assignment(stand_ins_.directory(slot), machine.stand_in_exit
+                                                       ? assignments_.again(slot, hints)
+                                                       : assignments_.first(slot));
     } catch (const std::system_error& error) {
       if (!has_started_) throw;
       terminal().say(error.what());  // a running job does not need this disk
-      on_end(machine, {.status = static_cast<int>(StandInExit::kNotStarted)});
+      on_end({slot, StandInExit::kNotStarted});
       continue;
     }
-    start_stand_in(machine);
-  }
-}
-
-void RemoteRun::signal_all(int number) const {
-  for (const RemoteMachine& machine : machines_) {
-    if (machine.stand_in != 0) ::kill(machine.stand_in, number);
+    start_stand_in(slot);
   }
 }
 
@@ -257,7 +257,7 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
   // Hosts that hold the save found a run by themselves, and then wait for the others.
   const bool may_resume =
       lost < machines_.size() &&
-      (has_founders || Time::clock::now() < began_ + settings_.cut_off + kFoundingTime);
+      (has_founders || clock_.now() < began_ + settings_.cut_off + kFoundingTime);
   if (fleet_.has_save ? may_resume : has_founders && machines_.size() - lost >= fleet_.machines)
     return std::nullopt;
   Ending refusal{Outcome::kRefused,
@@ -279,12 +279,8 @@ bool RemoteRun::is_hidden(const JobStatus& job) const {
     heard += is_awake(machine) || machine.exiting;
   }
   // After a stop, a stand-in only stays if it has an agent.
-  if (signals().ask_to_end()) silent = std::max(stand_in_count(), heard) - heard;
+  if (signals().ask_to_end()) silent = std::max(stand_ins_.machine_count(), heard) - heard;
   return 2 * silent > fleet_.machines;
-}
-
-std::size_t RemoteRun::stand_in_count() const {
-  return machines_.size() - std::ranges::count(machines_, 0, &RemoteMachine::stand_in);
 }
 
 remote::RunSight RemoteRun::sight_of(const JobStatus& job) const {
@@ -298,26 +294,28 @@ remote::RunSight RemoteRun::sight_of(const JobStatus& job) const {
           .has_started = has_started_,
           .any_awake = std::ranges::any_of(job.machines, is_awake),
           .is_hidden = is_hidden(job),
-          .is_lost = stand_in_count() < (fleet_.is_lone ? machines_.size() : 1),
+          .is_lost = stand_ins_.machine_count() < (fleet_.is_lone ? machines_.size() : 1),
           .is_lone = fleet_.is_lone,
-          .is_overdue = Time::clock::now() > heard_ + settings_.cut_off + kExitTime,
+          .is_overdue = clock_.now() > heard_ + settings_.cut_off + kExitTime,
           .is_stopping = signals().ask_to_end(),
           .is_interrupted = signals().kill};
 }
 
 bool RemoteRun::have_most_ended() const {
-  const auto is_unconfirmed = [](const RemoteMachine& machine) {
+  std::size_t unconfirmed = 0;
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    const fs::path& directory = stand_ins_.directory(slot);
     // One that has heard of its agent's end may still be waiting for a stalled reader.
-    if (read_report(machine.directory) && !fs::exists(machine.directory / kBookmarkFile))
-      return false;
-    return machine.stand_in != 0 || machine.stand_in_exit == StandInExit::kIncomplete;
-  };
-  return 2 * std::ranges::count_if(machines_, is_unconfirmed) <= fleet_.machines;
+    if (read_report(directory) && !fs::exists(directory / kBookmarkFile)) continue;
+    unconfirmed +=
+        stand_ins_.is_taken_up(slot) || machines_[slot].stand_in_exit == StandInExit::kIncomplete;
+  }
+  return 2 * unconfirmed <= fleet_.machines;
 }
 
 void RemoteRun::note_silent_machines() {
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
-    const std::optional<MachineStatus> last = read_machine_status(machines_[slot].directory);
+    const std::optional<MachineStatus> last = read_machine_status(stand_ins_.directory(slot));
     fleet_.slots[slot].was_silent =
         !last || !(last->report.left || (last->present && !last->paused));
   }
@@ -335,17 +333,15 @@ JobStatus RemoteRun::let_agents_exit(const Ending& ending) {
   }
   is_closing_ = true;
   note_silent_machines();
-  signal_all(SIGUSR2);
+  stand_ins_.signal_all(SIGUSR2);
   const bool tries_again =
       resumes_at_once(ending) || (options_.resume_attempts > 0 && is_resumable(ending));
   const Time last_call = tries_again ? Time::clock::now() + kLastCallTime : Time::max();
-  for (Time deadline = Time::max(); !processes_.empty() && Time::clock::now() < deadline;) {
-    job = look(kLookGap);
+  for (Time deadline = Time::max(); !stand_ins_.are_gone() && Time::clock::now() < deadline;) {
+    job = look(kClosingLookGap);
     if (signals().kill) deadline = std::min(deadline, Time::clock::now() + kKillTime);
-    for (std::size_t slot = 0; slot < machines_.size() && Time::clock::now() > last_call; ++slot) {
-      const pid_t stand_in = machines_[slot].stand_in;
-      if (stand_in != 0 && fleet_.slots[slot].was_silent) processes_.kill_group_of(stand_in);
-    }
+    if (Time::clock::now() > last_call)
+      stand_ins_.abandon([&](std::size_t slot) { return fleet_.slots[slot].was_silent; });
   }
   return job;
 }
@@ -358,11 +354,11 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   const auto owes = [&](std::size_t slot) { owing_hosts.insert(fleet_.slots[slot].host.name); };
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
     const RemoteMachine& machine = machines_[slot];
-    const std::optional<AgentReport> report = read_report(machine.directory);
+    const std::optional<AgentReport> report = read_report(stand_ins_.directory(slot));
     if (!report) continue;
     // What a drained machine has left may since have come through another on its host.
     if (machine.stand_in_exit == StandInExit::kFilesLeft && report->ending) owes(slot);
-    if (machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete) {
+    if (!stand_ins_.is_taken_up(slot) && machine.stand_in_exit != StandInExit::kIncomplete) {
       has_last_line |= report->status.is_root && report->ending;
     } else if (is_seated(job, report->member.id)) {
       owes(slot);
@@ -390,16 +386,14 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
 
 Ending RemoteRun::run() {
   fleet_.earlier_runs.push_back(assignments_.run());
-  for (std::size_t slot = 0; slot < fleet_.slots.size(); ++slot)
-    machines_.push_back({.directory = options_.directory / fmt::format("m{}", slot)});
   for (JobStatus job;; job = look(kLookGap)) {
     // A stop gets the whole cut-off time to reach the hosts.
-    if (signals().ask_to_end() && !std::exchange(is_stopping_, true)) heard_ = Time::clock::now();
+    if (signals().ask_to_end() && !std::exchange(is_stopping_, true)) heard_ = clock_.now();
     const remote::RunSight sight = sight_of(job);
     if (std::optional<Ending> found = find_ending(sight)) {
       const bool tries_again = settings_.resumes_by_itself && !is_stopping_;
       if (found->outcome == Outcome::kUnknown && !tries_again) {
-        processes_.let_go();
+        stand_ins_.let_go();
         return *found;
       }
       job = let_agents_exit(*found);
@@ -412,7 +406,7 @@ Ending RemoteRun::run() {
       return check_results(job.ending.value_or(*found), job);
     }
     if (is_stopping_) {
-      signal_all(SIGUSR1);
+      stand_ins_.signal_all(SIGUSR1);
     } else {
       start_due_machines(job);
     }
@@ -421,8 +415,9 @@ Ending RemoteRun::run() {
 
 }  // namespace
 
-Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet) {
-  Ending ending = RemoteRun(options, settings, fleet).run();
+Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet,
+                    ProgressDisplay& display) {
+  Ending ending = RemoteRun(options, settings, fleet, display).run();
   // No host may have reported yet.
   if (ending.outcome == Outcome::kHalted)
     ending.job_save = std::max(ending.job_save, last_job_save(options.directory));

@@ -15,6 +15,8 @@ namespace {
 // Tells a step where its launcher runs, if that is on one of the job's nodes.
 constexpr const char* kScriptNode = "POLDER_SCRIPT_NODE";
 
+constexpr Duration kQuestionGap = std::chrono::seconds(20);
+
 // Of a line of scontrol's.
 std::map<std::string, std::string> fields_of(const std::string& line) {
   std::map<std::string, std::string> fields;
@@ -37,11 +39,43 @@ std::vector<std::string> names_in(const std::string& node_list) {
   return output_of({"scontrol", "show", "hostnames", node_list});
 }
 
+// A heterogeneous job has several, each with its own number and variables.
+struct JobPart {
+  std::optional<unsigned> place;
+
+  const char* variable(const std::string& name) const {
+    return std::getenv((place ? fmt::format("{}_HET_GROUP_{}", name, *place) : name).c_str());
+  }
+};
+
+std::vector<JobPart> parts_of_job() {
+  std::vector<JobPart> parts;
+  for (JobPart part{0}; part.variable("SLURM_JOB_NODELIST"); part = {parts.size()})
+    parts.push_back(part);
+  if (parts.empty()) parts.emplace_back();
+  return parts;
+}
+
+// Empty if Slurm cannot tell, or if the job is not running.
+std::set<std::string> allocated_nodes() try {
+  std::set<std::string> nodes;
+  for (const JobPart& part : parts_of_job()) {
+    const char* number = part.variable("SLURM_JOB_ID");
+    if (!number) return {};
+    auto job = fields_of_job(number);
+    if (job["JobState"] != "RUNNING") return {};
+    std::ranges::copy(names_in(job["NodeList"]), std::inserter(nodes, nodes.end()));
+  }
+  return nodes;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 // A step that asks for no GPUs takes over the job's request. One for the whole job fits on no
 // single node, and one for each task leaves the agent few. Empty for any other.
-std::map<std::string, unsigned> gpus_by_node() {
-  const char* job = std::getenv("SLURM_JOB_ID");
-  if (!job || (!std::getenv("SLURM_GPUS") && !std::getenv("SLURM_GPUS_PER_TASK"))) return {};
+std::map<std::string, unsigned> gpus_by_node(const JobPart& part) {
+  const char* job = part.variable("SLURM_JOB_ID");
+  if (!job || (!part.variable("SLURM_GPUS") && !part.variable("SLURM_GPUS_PER_TASK"))) return {};
   static const std::regex kGpus(R"((?:^|,)gpu(?::[^:(,]+)?:(\d{1,6})\()");  // gpu:a100:2(IDX:0,3)
   std::map<std::string, unsigned> gpus;
   bool is_ours = false;
@@ -60,10 +94,8 @@ std::map<std::string, unsigned> gpus_by_node() {
   return gpus;
 }
 
-}  // namespace
-
-std::vector<Host> slurm_hosts() {
-  const char* list = std::getenv("SLURM_JOB_NODELIST");
+std::vector<Host> hosts_of(const JobPart& part) {
+  const char* list = part.variable("SLURM_JOB_NODELIST");
   if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
   std::vector<Host> hosts;
   for (const std::string& line :
@@ -71,15 +103,39 @@ std::vector<Host> slurm_hosts() {
     auto fields = fields_of(line);
     // A node that has failed is no longer in the allocation, but it is still in the variable.
     if (fields.contains("NodeName") && !fields["State"].starts_with("DOWN")) {
-      hosts.push_back({.name = fields["NodeName"], .address = fields["NodeAddr"]});
+      hosts.push_back(
+          {.name = fields["NodeName"], .address = fields["NodeAddr"], .part = part.place});
     }
   }
   if (hosts.empty()) throw UsageError(fmt::format("Slurm has no working node among {}", list));
-  const std::map<std::string, unsigned> gpus = gpus_by_node();
+  const std::map<std::string, unsigned> gpus = gpus_by_node(part);
   for (Host& host : hosts) {
     if (gpus.contains(host.name)) host.gpus = gpus.at(host.name);
   }
   return hosts;
+}
+
+}  // namespace
+
+std::vector<Host> slurm_hosts() {
+  std::vector<Host> hosts;
+  std::set<std::string> names;  // two parts may share a node
+  for (const JobPart& part : parts_of_job()) {
+    std::ranges::copy_if(hosts_of(part), std::back_inserter(hosts),
+                         [&](const Host& host) { return names.insert(host.name).second; });
+  }
+  return hosts;
+}
+
+bool Allocation::has_lost(const std::string& node) {
+  if (answer_.valid() && answer_.wait_for(Duration()) == std::future_status::ready) {
+    nodes_ = answer_.get();
+    question_due_ = Time::clock::now() + kQuestionGap;
+  }
+  if (!nodes_.empty() && !nodes_.contains(node)) return true;
+  if (!answer_.valid() && Time::clock::now() >= question_due_)
+    answer_ = std::async(std::launch::async, allocated_nodes);
+  return false;
 }
 
 // A step for each agent, so that the loss of a node ends no step but its own.
@@ -96,6 +152,7 @@ std::vector<std::string> polder_over_slurm(const Host& host, std::string_view su
   command.insert(command.end(),
                  {"srun", "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap", "--whole",
                   "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=polder"});
+  if (host.part) command.push_back(fmt::format("--het-group={}", *host.part));
   if (host.gpus) command.push_back(fmt::format("--gpus={}", *host.gpus));
   command.insert(command.end(),
                  {"--nodelist=" + host.name, own_program(), std::string(subcommand)});

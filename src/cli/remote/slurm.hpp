@@ -1,7 +1,11 @@
 // What Polder asks of Slurm. Mistakes throw UsageError.
 #pragma once
 
+#include <future>
+#include <set>
+
 #include "cli/remote/hosts.hpp"
+#include "model/ids.hpp"
 
 namespace polder::remote {
 
@@ -9,6 +13,18 @@ namespace polder::remote {
 std::vector<Host> slurm_hosts();
 
 std::vector<std::string> polder_over_slurm(const Host& host, std::string_view subcommand);
+
+// Which nodes the job still has. One that has failed never returns to it.
+class Allocation {
+ public:
+  // By Slurm's last answer. It asks again from time to time, and does not wait.
+  bool has_lost(const std::string& node);
+
+ private:
+  std::set<std::string> nodes_;  // empty if unknown
+  std::future<std::set<std::string>> answer_;
+  Time question_due_;
+};
 
 // For a relay.
 bool is_in_a_step();

@@ -1,7 +1,6 @@
 #include "cli/status/machine_status.hpp"
 
 #include "agent/disk/lock.hpp"
-#include "agent/host.hpp"
 #include "os/net/address.hpp"
 
 namespace polder {
@@ -13,11 +12,6 @@ namespace fs = std::filesystem;
 // Of an agent on another host, only its reports can be seen.
 constexpr Duration kPausedSilence = 2s;
 constexpr Duration kAbsentSilence = 10s;
-
-struct Holder {
-  pid_t pid = 0;
-  ProcessState state = ProcessState::kUnseen;
-};
 
 std::optional<Holder> holder_of(const fs::path& directory) {
   const std::optional<pid_t> pid = DirectoryLock::holder(directory);
@@ -41,21 +35,25 @@ std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
   const std::optional<Holder> holder = holder_of(directory);
   std::optional<AgentReport> report = read_report(directory);
   if (!report) return std::nullopt;
+  return status_of(directory, std::move(*report), holder);
+}
 
+MachineStatus status_of(const fs::path& directory, AgentReport report,
+                        std::optional<Holder> holder) {
   // The next run takes the lock before it can remove the report.
-  const bool is_held = holder && holder->pid == report->pid;
+  const bool is_held = holder && holder->pid == report.pid;
   // On another host, that id means another process.
-  const auto state = is_held && report->host == host_name() ? holder->state : ProcessState::kUnseen;
+  const auto state = is_held && report.host == host_name() ? holder->state : ProcessState::kUnseen;
   const bool is_stopped = state == ProcessState::kStopped;
-  const bool is_over = report->left || state == ProcessState::kDying;
-  const Duration silence = silence_of(*report);
+  const bool is_over = report.left || state == ProcessState::kDying;
+  const Duration silence = silence_of(report);
   const bool present = is_held && !is_over && silence < kAbsentSilence;
   std::error_code missing;
   const bool is_out_of_reach =
       !is_over && !present &&
-      (is_held || (!report->remote_host.empty() && fs::exists(directory / kBookmarkFile, missing)));
+      (is_held || (!report.remote_host.empty() && fs::exists(directory / kBookmarkFile, missing)));
   return MachineStatus{.directory = fs::absolute(directory).lexically_normal(),
-                       .report = std::move(*report),
+                       .report = std::move(report),
                        .present = present,
                        .paused = present && (is_stopped || silence > kPausedSilence),
                        .exiting = is_held && is_over && !is_stopped,

@@ -1,6 +1,7 @@
 // How one machine stands: its last report, and what has become of the process that wrote it.
 #pragma once
 
+#include "agent/host.hpp"
 #include "agent/output/report.hpp"
 
 namespace polder {
@@ -20,6 +21,16 @@ struct MachineStatus {
 
 // None without a report. Only the whole job's picture can tell whether it is `live`.
 std::optional<MachineStatus> read_machine_status(const std::filesystem::path& directory);
+
+// Of a folder's lock.
+struct Holder {
+  pid_t pid = 0;
+  ProcessState state = ProcessState::kUnseen;
+};
+
+// For one who knows these already.
+MachineStatus status_of(const std::filesystem::path& directory, AgentReport report,
+                        std::optional<Holder> holder);
 
 // Whether a process that is not dying has the directory's lock.
 bool is_in_use(const std::filesystem::path& directory);

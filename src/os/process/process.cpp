@@ -109,19 +109,16 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
         on_start_(std::move(handlers.on_start)),
         on_end_(std::move(handlers.on_end)),
         is_backed_up_(std::move(handlers.is_backed_up)),
+        captures_{Capture{STDOUT_FILENO, std::move(handlers.on_output)},
+                  Capture{STDERR_FILENO, std::move(handlers.on_error)}},
         pidfd_(loop) {
     for (auto& [number, ours] : command_.descriptors) {
       ours = hold(Descriptor(checked(::fcntl(ours, F_DUPFD_CLOEXEC, 0), "cannot start a process")));
     }
-    command_.descriptors.emplace(
-        STDIN_FILENO,
-        hold(Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"))));
-    capture(STDOUT_FILENO, std::move(handlers.on_output));
-    capture(STDERR_FILENO, std::move(handlers.on_error));
   }
 
   void start() {
-    if (command_.starter == nullptr) return watch(spawn(command_));
+    if (command_.starter == nullptr) return watch(spawn_with_streams());
     command_.starter->thread.add([self = shared_from_this()]() mutable {
       pid_t pid = 0;
       const std::string failure = failure_of([&] { pid = self->spawn_unless_abandoned(); });
@@ -147,21 +144,34 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
   pid_t pid() const { return pid_; }
 
  private:
+  struct Capture {
+    int stream = 0;
+    LineHandler on_line;
+    Descriptor pipe;
+  };
+
   int hold(Descriptor childs_end) { return childs_ends_.emplace_back(std::move(childs_end)).get(); }
 
-  void capture(int stream, LineHandler on_line) {
-    if (!on_line) return;
-    Pipe pipe = make_pipe();
-    command_.descriptors[stream] = hold(std::move(pipe.writing));
-    readers_.push_back(std::make_shared<LineReader>(loop_, std::move(pipe.reading),
-                                                    std::move(on_line), is_backed_up_));
+  // They are made only now, since hundreds may be waiting for their turn.
+  pid_t spawn_with_streams() {
+    std::vector<Descriptor> ends;
+    ends.emplace_back(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
+    Command command = command_;
+    command.descriptors.emplace(STDIN_FILENO, ends.back().get());
+    for (Capture& capture : captures_) {
+      if (!capture.on_line) continue;
+      Pipe pipe = make_pipe();
+      command.descriptors[capture.stream] = ends.emplace_back(std::move(pipe.writing)).get();
+      capture.pipe = std::move(pipe.reading);
+    }
+    return spawn(command);
   }
 
   // On the starter's thread.
-  pid_t spawn_unless_abandoned() const {
+  pid_t spawn_unless_abandoned() {
     if (abandoned_) return 0;
     command_.starter->check();
-    return spawn(command_);
+    return spawn_with_streams();
   }
 
   void note_start(pid_t pid, std::string failure) {
@@ -179,7 +189,12 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
       throw UsageError("this kernel lacks pidfd_open. Polder needs Linux 5.3 or later");
     }
     pidfd_.assign(checked(pidfd, "cannot watch a process"));
-    for (const auto& reader : readers_) reader->await_input();
+    for (Capture& capture : captures_) {
+      if (!capture.pipe || abandoned_) continue;
+      readers_.push_back(std::make_shared<LineReader>(loop_, std::move(capture.pipe),
+                                                      std::move(capture.on_line), is_backed_up_));
+      readers_.back()->await_input();
+    }
     pidfd_.async_wait(kReadable, [self = shared_from_this()](std::error_code) { self->reap(); });
   }
 
@@ -200,6 +215,7 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
   std::function<void(const std::string&)> on_start_;
   std::function<void(ProcessEnd)> on_end_;
   std::function<bool()> is_backed_up_;
+  std::array<Capture, 2> captures_;
   asio::posix::stream_descriptor pidfd_;
   std::vector<std::shared_ptr<LineReader>> readers_;
   pid_t pid_ = 0;

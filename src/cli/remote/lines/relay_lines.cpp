@@ -68,7 +68,7 @@ bool RelayLines::pass_on_lines(Stream stream, bool to_the_end) {
   const fs::path path = disk_ / kStreamFiles.at(index(stream));
   std::error_code missing;
   std::uint64_t size = fs::file_size(path, missing);
-  if (missing) return false;
+  if (missing || (stream != Stream::kEvents && size <= offset)) return false;
   std::ifstream file(path);
   std::uint64_t skipped = 0;
   if (stream == Stream::kEvents) {
@@ -100,10 +100,14 @@ bool RelayLines::pass_on_lines(Stream stream, bool to_the_end) {
   return true;
 }
 
-bool RelayLines::pass_on() {
+bool RelayLines::pass_on(FolderWatch& watch) {
   bool is_busy = false;
   for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
-    is_busy |= !is_backed_up(stream) && pass_on_lines(stream, false);
+    const char* const name = kStreamFiles.at(index(stream));
+    if (is_backed_up(stream) || !watch.may_have_changed(name) || !pass_on_lines(stream, false))
+      continue;
+    watch.look_again(name);
+    is_busy = true;
   }
   return is_busy;
 }

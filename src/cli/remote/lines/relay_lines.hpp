@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "agent/output/receipt.hpp"
+#include "cli/remote/folder_watch.hpp"
 #include "cli/remote/transport/order.hpp"
 #include "cli/remote/transport/wire.hpp"
 #include "os/descriptor.hpp"
@@ -21,7 +22,7 @@ class RelayLines {
   void take(const Delivery& delivery);
 
   // False if there was nothing to pass on.
-  bool pass_on();
+  bool pass_on(FolderWatch& watch);
   void pass_on_end();
   void pass_on_the_rest(const std::function<void()>& wait);
 

@@ -18,16 +18,20 @@ constexpr Duration kLatecomerTime = 10s;
 
 }  // namespace
 
-StandInLines::StandInLines(LineFolders folders, const Offsets& offsets, std::string host)
+StandInLines::StandInLines(LineFolders folders, const Offsets& offsets, std::string host,
+                           Writers& writers)
     : folders_(std::move(folders)),
       host_(std::move(host)),
       printed_bytes_(offsets.at(index(Stream::kOutput))),
-      writers_{StreamWriter(printed_bytes_, [this](const Lines& lines) { print(lines); }),
-               StreamWriter(offsets.at(index(Stream::kMessages)),
+      writers_{StreamWriter(writers.output, printed_bytes_,
+                            [this](const Lines& lines) { print(lines); }),
+               StreamWriter(writers.messages, offsets.at(index(Stream::kMessages)),
                             [this](const Lines& lines) { show(lines); }),
-               StreamWriter(offsets.at(index(Stream::kEvents)), [this](const Lines& lines) {
-                 append_to_history(folders_.own / kHistoryFile, lines.text);
-               })} {}
+               StreamWriter(writers.events, offsets.at(index(Stream::kEvents)),
+                            [this](const Lines& lines) {
+                              append_to_history(folders_.own / kHistoryFile, lines.text);
+                            })},
+      sayings_(writers.messages) {}
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
 // on while it could not hear, so they are also kept.
@@ -102,6 +106,14 @@ void StandInLines::show(const Lines& lines) {
 
 void StandInLines::note_start(JobId job, std::uint64_t run) {
   if (!std::exchange(has_noted_start_, true)) take(Lines{.place = {job, run}});
+}
+
+void StandInLines::say(std::string message) {
+  sayings_.add([message = std::move(message)] { terminal().say(message); });
+}
+
+bool StandInLines::is_idle() const {
+  return sayings_.is_idle() && std::ranges::all_of(writers_, &StreamWriter::is_idle);
 }
 
 Delivery StandInLines::delivery() const {

@@ -11,10 +11,12 @@ class StandInLines {
  public:
   using Offsets = std::array<std::uint64_t, kStreamFiles.size()>;
 
-  StandInLines(LineFolders folders, const Offsets& offsets, std::string host);
+  StandInLines(LineFolders folders, const Offsets& offsets, std::string host, Writers& writers);
 
   void take(const Lines& lines) { writers_.at(index(lines.stream)).add(lines); }
   void note_start(JobId job, std::uint64_t run);  // as its agent has reported
+  void say(std::string message);                  // as Terminal::say, but it does not wait
+  bool is_idle() const;
   Delivery delivery() const;
   Offsets offsets_for_a_successor() const;
 
@@ -38,6 +40,7 @@ class StandInLines {
   std::atomic<std::uint64_t> printed_bytes_;
   std::atomic<int> print_error_ = 0;
   std::array<StreamWriter, kStreamFiles.size()> writers_;
+  TaskQueue sayings_;
 };
 
 }  // namespace polder::remote

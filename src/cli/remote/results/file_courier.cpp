@@ -42,6 +42,7 @@ std::string FileCourier::run(const Order& order, JobRun job, const std::filesyst
   };
   const results::RequestFile requests(disk);
   for (std::uint64_t answered = 0; !has_agent_ended_; receive(kLookGap)) {
+    if (!may_have_request_.exchange(false)) continue;
     const std::uint64_t request = requests.last_request();
     if (request == answered) continue;
     is_in_round_ = true;

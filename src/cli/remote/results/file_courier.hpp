@@ -15,6 +15,7 @@ class FileCourier {
   FileCourier(const Order& order, JobRun job, const std::filesystem::path& disk);
   ~FileCourier();
 
+  void note_request() { may_have_request_ = true; }
   void note_end_of_agent() { has_agent_ended_ = true; }
 
   std::optional<ResultsNews> next_message();
@@ -32,6 +33,7 @@ class FileCourier {
   std::optional<PartReceipt> receive(Duration patience);
 
   std::atomic<bool> is_in_round_ = false;
+  std::atomic<bool> may_have_request_ = true;
   std::atomic<bool> has_agent_ended_ = false;
 
   std::mutex mutex_;  // for these four

@@ -27,6 +27,9 @@ class RelayResults {
   }
   void take(JobRun job);
   void take(const ResultsOrder& order);
+  void note_request() {  // the agent may have made one
+    if (files_) files_->note_request();
+  }
   Duration pass_on();
   void give_up() { files_.reset(); }
 

@@ -7,8 +7,11 @@
 namespace polder::remote {
 
 StandInResults::StandInResults(const std::filesystem::path& directory, Order& order,
-                               std::filesystem::path archive)
-    : job_directory_(directory.parent_path()), order_(order), archive_(std::move(archive)) {
+                               std::filesystem::path archive, Writers& writers)
+    : job_directory_(directory.parent_path()),
+      order_(order),
+      archive_(std::move(archive)),
+      queue_(writers.results) {
   if (order.collect.empty()) return;
   receiver_.emplace(order, directory / "litter");
   const JobRun launched = job_of_launch(job_directory_, order.run).value_or(JobRun());
@@ -20,7 +23,7 @@ void StandInResults::learn_job(std::optional<JobRun> job) {
   if (job_ || !is_apart()) return;
   job_ = job ? job : job_of_launch(job_directory_, order_.run);
   if (job_ && job_->run != 0)
-    thread_.add([this] { note_run_apart(job_directory_, archive_, order_.collect, *job_); });
+    queue_.add([this] { note_run_apart(job_directory_, archive_, order_.collect, *job_); });
 }
 
 void StandInResults::begin_call() {
@@ -31,7 +34,7 @@ void StandInResults::begin_call() {
 
 void StandInResults::take(const ResultsGreeting& greeting) {
   if (!greeting.is_apart) return order_.collect.clear();
-  thread_.add([this] { receiver_.value().renew_marker(); });
+  queue_.add([this] { receiver_.value().renew_marker(); });
 }
 
 void StandInResults::take(const ResultsNews& news) {
@@ -40,7 +43,7 @@ void StandInResults::take(const ResultsNews& news) {
                       news);
   });
   receipts_.push_back(task->get_future());
-  thread_.add([task] { (*task)(); });
+  queue_.add([task] { (*task)(); });
 }
 
 void StandInResults::send_receipts(Wire& wire) {
@@ -63,7 +66,7 @@ void StandInResults::note_report(const AgentReport& report) {
   if (!job_ || !status.pod || std::exchange(seated_, report.member.id) == report.member.id) return;
   const results::Stay stay{
       .machine = seated_, .host = order_.host, .run = status.run, .pod = *status.pod};
-  thread_.add([this, stay] { receiver_.value().receive(Stays{*job_, {stay}}); });
+  queue_.add([this, stay] { receiver_.value().receive(Stays{*job_, {stay}}); });
 }
 
 }  // namespace polder::remote

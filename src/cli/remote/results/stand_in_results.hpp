@@ -1,5 +1,4 @@
-// A stand-in's part in `--collect`. It writes on a thread of its own, so that a slow disk holds up
-// neither lines nor reports.
+// A stand-in's part in `--collect`, for one machine.
 #pragma once
 
 #include <deque>
@@ -8,7 +7,7 @@
 #include "cli/remote/results/file_receiver.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/remote/transport/wire.hpp"
-#include "os/process/task_thread.hpp"
+#include "cli/remote/writers.hpp"
 
 namespace polder::remote {
 
@@ -16,7 +15,7 @@ class StandInResults {
  public:
   // The order is the one for later calls.
   StandInResults(const std::filesystem::path& directory, Order& order,
-                 std::filesystem::path archive);
+                 std::filesystem::path archive, Writers& writers);
 
   bool is_apart() const { return !order_.collect.empty() && !order_.disk.empty(); }
 
@@ -26,6 +25,7 @@ class StandInResults {
   void note_report(const AgentReport& report);
   void send_receipts(Wire& wire);
   bool owes_receipts() const { return !receipts_.empty(); }
+  bool is_idle() const { return queue_.is_idle(); }
 
  private:
   void learn_job(std::optional<JobRun> job);
@@ -39,7 +39,7 @@ class StandInResults {
   MachineId seated_{};         // as the manifest knows
   std::optional<FileReceiver> receiver_;
   std::deque<std::future<PartReceipt>> receipts_;
-  TaskThread thread_;
+  TaskQueue queue_;
 };
 
 }  // namespace polder::remote

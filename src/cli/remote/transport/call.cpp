@@ -23,10 +23,4 @@ Wire::Arrivals Call::receive(Duration patience) {
   return arrivals;
 }
 
-void Call::await_end(Duration patience) {
-  for (const Time deadline = Time::clock::now() + patience;
-       !wire_.is_closed() && Time::clock::now() < deadline;)
-    wire_.receive(patience / 10);
-}
-
 }  // namespace polder::remote

@@ -13,15 +13,13 @@ class Call {
   explicit Call(const Route& route);
 
   Wire& wire() { return wire_; }
+  int descriptor() const { return ends_.input.get(); }  // readable when something has arrived
 
   // As Wire::receive.
   Wire::Arrivals receive(Duration patience);
 
   // The last line from what runs the relay.
   const std::string& complaint() const { return complaint_; }
-
-  // Gives the last request time to arrive, and the relay time to end.
-  void await_end(Duration patience);
 
  private:
   std::optional<Login> login_;

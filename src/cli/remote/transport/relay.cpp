@@ -10,6 +10,7 @@
 #include "agent/disk/folder.hpp"
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
+#include "agent/results/request_file.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
 #include "cli/remote/lines/relay_lines.hpp"
@@ -83,6 +84,7 @@ class Relay {
   Order order_;
   fs::path disk_;
   pid_t agent_ = 0;  // zero once it has ended
+  FolderWatch watch_;
   RelayLines lines_{wire_, order_};
   RelayResults results_{wire_, order_};
   ReportPacer pacer_;
@@ -143,7 +145,8 @@ bool Relay::agent_is_alive() {
   if (agent_ == 0) return false;
   kill_if_due();
   const bool is_child = order_.disk.empty();
-  if (is_child ? ::waitpid(agent_, nullptr, WNOHANG) == 0 : DirectoryLock::is_held(disk_)) {
+  if (is_child ? ::waitpid(agent_, nullptr, WNOHANG) == 0
+               : !watch_.may_have_changed(kLockFile) || DirectoryLock::is_held(disk_)) {
     return true;
   }
   ::killpg(std::exchange(agent_, 0), SIGKILL);  // its program's children
@@ -236,10 +239,14 @@ void Relay::run() {
     return wire_.send(News(Ended{}));
   }
   order_.disk.empty() ? start_agent() : find_agent();
+  watch_.begin(disk_);
   results_.start(disk_, agent_ != 0);
   while (agent_is_alive() && !wire_.is_closed()) {
-    const bool is_busy = lines_.pass_on();
-    if (const Time now = Time::clock::now(); now >= report_due_) pass_on_report(now);
+    const bool is_busy = lines_.pass_on(watch_);
+    if (const Time now = Time::clock::now();
+        now >= report_due_ && watch_.may_have_changed(kReportFile))
+      pass_on_report(now);
+    if (watch_.may_have_changed(results::kRequestFile)) results_.note_request();
     const Duration patience = std::min(results_.pass_on(), kLookGap);
     heed_requests(is_busy ? 0ms : patience);
   }

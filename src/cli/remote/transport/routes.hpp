@@ -35,6 +35,9 @@ class Routes {
     rounds_ += is_between_rounds();
   }
 
+  // The next round has only the last route.
+  void skip_hubs() { place_ = routes_.size() - 1; }
+
  private:
   std::vector<Route> routes_;
   unsigned place_ = 0;

@@ -1,38 +1,19 @@
-// `polder stand-in`: represents one agent on another host. It holds a folder as a local agent
-// would, keeps the agent's report there, prints its lines, and passes signals on. It outlives the
-// launcher.
+// `polder stand-in`: represents a block of agents on other hosts, each by a MachineLink. It
+// outlives the launcher. See journal/one-stand-in-for-a-block.md.
 #pragma once
 
-#include "cli/remote/transport/messages.hpp"
-#include "cli/remote/transport/routes.hpp"
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
 
 namespace polder::remote {
 
-struct Assignment {
-  std::string host;
-  std::vector<Route> routes;
-  Order order;
-  std::string archive_folder;  // as the launcher sees it. Empty for none
-  POLDER_FIELDS(host, routes, order, archive_folder)
-};
+// Standard input is the Tether, which says when each of these folders has an assignment. SIGUSR1
+// stops the job, SIGTERM drains all the agents, and SIGUSR2 kills them.
+int run_stand_in(const std::vector<std::filesystem::path>& directories);
 
-// A stand-in's exit status.
-enum class StandInExit : std::uint8_t {
-  kEnded,       // the agent is gone, and all that it wrote has arrived
-  kDrained,     // the same, and it left because the user said so
-  kNotStarted,  // and the stand-in has said why
-  kFilesLeft,   // the agent is gone and its lines have arrived, but some file could not be copied
-  kIncomplete,  // some of what the agent wrote has not arrived
-};
-
-// For a stand-in that is then started on this directory.
-void leave_assignment(const std::filesystem::path& directory, const Assignment& assignment);
-
-// For the successor of a stand-in that was killed: it finds the same agent, and goes on where that
-// one had got to. False if that one knew of no agent, or if the disk refuses.
-bool leave_succession(const std::filesystem::path& directory, Assignment assignment);
-
-// SIGUSR1 stops the job, SIGTERM drains the agent, and SIGUSR2 kills it.
-int run_stand_in(const std::filesystem::path& directory);
+// Drains only the agent of this folder. Returns as DirectoryLock::signal does.
+bool ask_to_drain(pid_t stand_in, const std::filesystem::path& directory);
 
 }  // namespace polder::remote

@@ -38,7 +38,7 @@ void Switchboard::Party::write() {
 }
 
 Switchboard::Switchboard(Ends trunk)
-    : trunk_(std::move(trunk)), deadline_(Time::clock::now() + kLoginTime) {}
+    : trunk_(std::move(trunk)), deadline_(clock_.now() + kLoginTime) {}
 
 void Switchboard::tell_call(CallNumber number, std::string_view line) {
   calls_.at(number).unwritten.append(line) += '\n';
@@ -71,7 +71,7 @@ void Switchboard::hear_trunk(Events& events) {
       events.unconnected[number].emplace_back(space + 1, end);
     }
   }
-  if (trunk_.has_answered) deadline_ = Time::clock::now() + kLongestSilence;
+  if (trunk_.has_answered) deadline_ = clock_.now() + kLongestSilence;
   for (const std::string& complaint : trunk_.errors.read()) {
     for (const auto& [number, call] : calls_) tell_call(number, complaint);
   }
@@ -87,7 +87,7 @@ void Switchboard::hear_call(CallNumber number, Party& call, Events& events) {
 }
 
 Switchboard::Events Switchboard::pass_on(int listener) {
-  const Time now = Time::clock::now();
+  const Time now = clock_.now();
   if (now >= pulse_due_) {
     pulse_due_ = now + kPulseGap;
     hang_up(CallNumber{});

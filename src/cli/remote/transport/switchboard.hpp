@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "cli/remote/transport/awake_clock.hpp"
 #include "cli/remote/transport/line_reader.hpp"
 #include "cli/remote/transport/login.hpp"
 #include "model/ids.hpp"
@@ -51,6 +52,7 @@ class Switchboard {
   void hear_trunk(Events& events);
   void hear_call(CallNumber number, Party& call, Events& events);
 
+  AwakeClock clock_;
   Party trunk_;
   std::map<CallNumber, Party> calls_;
   Time pulse_due_;

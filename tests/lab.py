@@ -204,7 +204,7 @@ class Ssh:
         self._lab.wait_for_port(host, 22)
 
 
-def start_slurm(lab):
+def start_slurm(lab, switches=None):
     """Returns the variables that lead Slurm's commands to this cluster."""
     folder = lab.folder / "slurm"
     folder.mkdir()
@@ -223,6 +223,11 @@ def start_slurm(lab):
         "GresTypes": "gpu",
         "PartitionName": "all Nodes=ALL Default=YES",
     }
+    if switches:
+        settings["TopologyPlugin"] = "topology/tree"
+        lines = [f"SwitchName={name} Nodes={nodes}\n" for name, nodes in switches.items()]
+        lines.append(f"SwitchName=top Switches={','.join(switches)}\n")
+        (folder / "topology.conf").write_text("".join(lines))
     path = folder / "slurm.conf"
     path.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
     for name, device in (("gpu0", "/dev/null"), ("gpu1", "/dev/zero")):

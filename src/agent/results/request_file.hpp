@@ -21,7 +21,8 @@ struct Instructions {
   std::string inboxes;  // unless it is copied: holds a folder for each job, with its inbox
   // If it is shared: a write there gets no earlier stamp than this host's time plus so much.
   Duration clock_lead{};
-  POLDER_FIELDS(mode, site, inboxes, clock_lead)
+  std::string host;  // as the launcher names it
+  POLDER_FIELDS(mode, site, inboxes, clock_lead, host)
 };
 
 void leave_instructions(const std::filesystem::path& directory, const Instructions& instructions);

@@ -37,7 +37,7 @@ WriteListener::WriteListener(Shape shape, const Member& self, const Instructions
       folder_(std::filesystem::weakly_canonical(
           instructions.mode == Mode::kShared ? instructions.site.folder : "/")),
       collected_(instructions.mode == Mode::kCopied ? real_folder_of(instructions.site) : ""),
-      stay_{.machine = self.id, .host = self.domain} {
+      stay_{.machine = self.id, .host = instructions.host} {
   checked(::fcntl(pipe_.reading.get(), F_SETFL, O_NONBLOCK), "cannot listen to workers");
   ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
 }

@@ -264,7 +264,7 @@ int run_job(RunOptions options) {
     // Asking the hosts may take long, and a stop finds the launcher by this.
     if (exists(options.directory / kLockFile)) lock = DirectoryLock::try_take(options.directory);
     options.former_job = remote::find_meant_job(options, *fleet, lock);
-    if (fleet->uses_slurm && !options.port) options.port = remote::find_free_ports(options, *fleet);
+    remote::find_ports_and_addresses(options, *fleet);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
   }
@@ -278,7 +278,8 @@ int run_job(RunOptions options) {
 
   std::optional<AgentOptions> agent;
   if (!fleet && !launches_locally(options)) {
-    if (options.address.empty()) await_route(options.join, settings.cut_off);
+    if (options.address.empty() && options.network.empty())
+      await_route(options.join, settings.cut_off);
     agent = agent_options_of(options);
     agent->settings.has_every_disk = is_local_agent || settings.lone;
     agent->settings.delivers_results =

@@ -7,6 +7,7 @@
 
 #include "agent/host.hpp"
 #include "cli/launch/host_list.hpp"
+#include "cli/launch/network_choice.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
@@ -188,6 +189,10 @@ void add_host_flags(CLI::App& app, RunOptions& options) {
                  "Log in to so many hosts, and from there to the rest (default 64)")
       ->type_name("N")
       ->check(between(1, 1e6));
+  app.add_option("--network", options.network, "For the job's traffic, as in ib0 or 10.2.0.0/16")
+      ->type_name("INTERFACE|SUBNET")
+      ->check(CLI::Validator(refusal_of_network, ""))
+      ->excludes("--address", "--local");
   app.add_option("--scratch", options.scratch, "For saves, on each host (default: in --dir)")
       ->type_name("DIR");
   // Results reach the launcher with no shared storage. It is off because only the user knows the
@@ -245,7 +250,9 @@ void check_form(const RunOptions& options) {
   }
   if (launches_remotely(options)) {
     if (options.key_file.empty() && options.address.empty() && options.domain.empty()) return;
-    throw UsageError("--key, --address and --domain need --join. A launcher chooses them itself");
+    throw UsageError(
+        "--key, --address and --domain need --join. A launcher takes --network, and `domain=NAME` "
+        "in its host file");
   }
   if (!options.join.empty() && !(options.collect.empty() && options.scratch.empty())) {
     throw UsageError("--collect and --scratch need --hosts or Slurm, and do not go with --join");
@@ -356,7 +363,9 @@ Settings settings_of(const RunOptions& options) {
 
 AgentOptions agent_options_of(const RunOptions& options) {
   const Settings settings = settings_of(options);
-  const std::string host = options.address.empty() ? ip_towards(options.join) : options.address;
+  const std::string host = !options.network.empty()  ? own_ip_on(options.network)
+                           : options.address.empty() ? ip_towards(options.join)
+                                                     : options.address;
   Member member{.name = options.name,
                 .address = format_address({host, options.port.value_or(kDefaultPort)}),
                 .domain = options.domain.empty() ? host : options.domain};

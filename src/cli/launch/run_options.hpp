@@ -62,6 +62,7 @@ struct RunOptions {
   std::vector<std::string> join;
   std::filesystem::path key_file;
   std::string address;
+  std::string network;  // also for a launcher
   std::optional<std::uint16_t> port;
   std::string domain;
   std::string name;

@@ -38,10 +38,11 @@ struct Inquiry {
 
 // Returns whether there is no more to wait for. A host that fails here fails again in the run,
 // which says why.
-bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
+bool pursue(Inquiry& inquiry, Order& order, Survey& survey) try {
   if (!inquiry.call || inquiry.call->wire().is_closed()) {
     if (inquiry.call) inquiry.routes.end_call(false);
     if (inquiry.routes.rounds() == Routes::kRoundsToStart) return true;
+    order.host = inquiry.host;
     inquiry.call.emplace(inquiry.routes.next()).wire().send(order);
   }
   const std::vector<std::string> answers = inquiry.call->receive(0ms).messages;
@@ -63,7 +64,9 @@ Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
     if (slot.place == 0) open.emplace_back(slot.host.name, Routes(tree.routes_to(slot.host.name)));
   }
   const std::size_t hosts = count_hosts(fleet);
-  const Order order{.scratch = fs::absolute(scratch_of(options)), .only_surveys = true};
+  Order order{.scratch = fs::absolute(scratch_of(options)),
+              .only_surveys = true,
+              .network = options.network};
   Survey survey;
   for (Time deadline = Time::clock::now() + kAnswerTime;
        !open.empty() && Time::clock::now() < deadline && !signals().ask_to_end();) {
@@ -296,11 +299,23 @@ bool enlist_idle_disks(const RunOptions& options, Fleet& fleet) {
   return saved.job && enlist_disks(ask_hosts(options, fleet), *saved.job, fleet);
 }
 
-std::uint16_t find_free_ports(const RunOptions& options, const Fleet& fleet) {
-  const char* job = std::getenv("SLURM_JOB_ID");
-  return free_port_block(job ? std::strtoull(job, nullptr, 10) : 0,
-                         std::ranges::max(fleet.slots, {}, &AgentSlot::place).place + 1,
-                         ask_hosts(options, fleet).ports);
+void find_ports_and_addresses(RunOptions& options, Fleet& fleet) {
+  const bool needs_ports = fleet.uses_slurm && !options.port;
+  if (!needs_ports && options.network.empty()) return;
+  const Survey survey = ask_hosts(options, fleet);
+  if (needs_ports) {
+    const char* job = std::getenv("SLURM_JOB_ID");
+    options.port = free_port_block(job ? std::strtoull(job, nullptr, 10) : 0,
+                                   std::ranges::max(fleet.slots, {}, &AgentSlot::place).place + 1,
+                                   survey.ports);
+  }
+  if (options.network.empty()) return;
+  if (!survey.obstacles.empty()) throw UsageError(survey.obstacles.begin()->second);
+  for (AgentSlot& slot : fleet.slots) {
+    slot.was_silent = !survey.addresses.contains(slot.host.name);
+    if (!slot.was_silent) slot.host.address = survey.addresses.at(slot.host.name);
+  }
+  put_silent_last(fleet);
 }
 
 bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet) {

@@ -36,8 +36,9 @@ std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet,
 // Asks the hosts, and adds a spare for each disk of the saved job that had no agent. False if none.
 bool enlist_idle_disks(const RunOptions& options, Fleet& fleet);
 
-// For a fleet of Slurm's. It asks the nodes.
-std::uint16_t find_free_ports(const RunOptions& options, const Fleet& fleet);
+// Asks the hosts, if need be, for ports that are free under Slurm and for their addresses on
+// --network. Throws UsageError if one has none.
+void find_ports_and_addresses(RunOptions& options, Fleet& fleet);
 
 // Whether the archive or a host shows that the job has finished, or was given up.
 bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet);

@@ -91,9 +91,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
   common_.circumstances = circumstances_of(options);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
-    hosts.push_back(fleet.is_lone      ? kLoopback
-                    : fleet.uses_slurm ? slot.host.address
-                                       : address_for_ssh(options.ssh, slot.host));
+    hosts.push_back(fleet.is_lone                ? kLoopback
+                    : !slot.host.address.empty() ? slot.host.address
+                                                 : address_for_ssh(options.ssh, slot.host));
   }
   // `localhost` is this host to the user, and would be each host to itself.
   std::vector<std::string> others;
@@ -140,10 +140,12 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   order.resume_from = settings.resume_from;
   if (settings.start_over) order.new_job = settings.own_job;
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
-  add("--domain=" + host.name);
+  add("--domain=" + host.domain());
   add(fmt::format("--port={}", port_of(slot)));
   if (fleet_.is_lone) {
     add(fmt::format("--address={}", kLoopback));
+  } else if (!options_.network.empty()) {
+    add("--network=" + options_.network);
   } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {
     add("--address=" + host.name);
   }
@@ -160,9 +162,9 @@ std::vector<std::string> Assignments::block_of(std::size_t number) const {
   for (number %= pods; number < dealt_.size() && block.size() < kMostEnvoys; number += pods) {
     const std::size_t at = dealt_[number];
     const Host& host = fleet_.slots[at].host;
-    const std::string& name = at < founders_.size() ? founders_[at].host
-                              : fleet_.uses_slurm   ? host.address
-                                                    : host.name;
+    const std::string& name = at < founders_.size()   ? founders_[at].host
+                              : !host.address.empty() ? host.address
+                                                      : host.name;
     if (fleet_.is_lone || (spans_hosts_ && is_loopback(name))) return {};
     block.push_back(format_address({name, port_of(fleet_.slots[at])}));
   }

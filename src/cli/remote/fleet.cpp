@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/racks.hpp"
 #include "cli/remote/slurm.hpp"
 #include "cli/status/status_text.hpp"
 #include "model/errors.hpp"
@@ -39,9 +40,27 @@ void add_slot(std::vector<AgentSlot>& slots) {
   add_slot_beside(beside, agents[beside.host.name], slots);
 }
 
+// The user's own are a promise. Slurm's must not harm a job that would run without them.
+void check_racks(Fleet& fleet, const RunOptions& options) {
+  const auto has_rack = [](const AgentSlot& slot) { return !slot.host.rack.empty(); };
+  if (fleet.is_lone || options.protect == "off" || std::ranges::none_of(fleet.slots, has_rack))
+    return;
+  const std::size_t pods = Shape::parse(options.shape).pod_count();
+  const bool is_protected = remote::protects_each_pod(fleet, pods);
+  if (options.host_file.empty() && !(is_protected && remote::has_no_rack_of_most(fleet))) {
+    for (AgentSlot& slot : fleet.slots) slot.host.rack.clear();
+    fleet.ignores_racks = true;
+  } else if (!is_protected) {
+    throw UsageError(fmt::format(
+        "each pod needs machines in {} failure domains, and those of {} do not go round {}, "
+        "besides the spares. Add hosts in other domains, or name smaller domains",
+        kDomains, options.host_file.string(), counted(pods, "pod")));
+  }
+}
+
 }  // namespace
 
-Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options) {
+Fleet deal_out(std::vector<remote::Host> hosts, const RunOptions& options) {
   const Shape shape = Shape::parse(options.shape);
   const bool protect = options.protect == "on";
   std::size_t working = hosts.size() - std::min<std::size_t>(options.spares, hosts.size());
@@ -70,6 +89,7 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
         agents, kMaxAgents));
   }
 
+  remote::group_by_rack(std::span(hosts).first(working));
   Fleet fleet{.machines = static_cast<unsigned>(machines), .is_lone = is_lone};
   const std::uint64_t workers = divide_up(shape.rank_count() * most_on_host, machines);
   for (std::size_t number = 0; number < agents; ++number) {
@@ -79,6 +99,8 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
     const std::string name = most_on_host > 1 ? fmt::format("{}/{}", host.name, place) : host.name;
     fleet.slots.push_back({host, name, place, workers});
   }
+  check_racks(fleet, options);
+  remote::spread_founders(fleet);
   return fleet;
 }
 
@@ -97,6 +119,7 @@ Fleet assemble_fleet(const RunOptions& options) {
   // The agents that are left over come as spares, for the files on their disks.
   if (saved.machines > fleet.machines) {
     for (AgentSlot& old : deal_out(hosts, saved).slots) {
+      if (fleet.ignores_racks) old.host.rack.clear();
       const auto is_same = [&](const AgentSlot& slot) {
         return slot.host.name == old.host.name && slot.place == old.place;
       };
@@ -135,15 +158,26 @@ bool leave_out_drained(Fleet& fleet) {
   }
   std::erase_if(fleet.slots, [&](const AgentSlot& slot) { return hosts.contains(slot.host.name); });
   if (fleet.slots.empty()) return false;
+  put_silent_last(fleet);
+  return true;
+}
+
+void put_silent_last(Fleet& fleet) {
   std::ranges::stable_sort(fleet.slots, {}, &AgentSlot::was_silent);
   while (fleet.slots.size() < fleet.machines) add_slot(fleet.slots);
-  return true;
+  remote::spread_founders(fleet);
 }
 
 std::string describe(const Fleet& fleet) {
   std::string text = fmt::format("starting {} and {} on {}", counted(fleet.machines, "machine"),
                                  counted(fleet.slots.size() - fleet.machines, "spare"),
                                  counted(count_hosts(fleet), "host"));
+  std::set<std::string> domains;
+  for (const AgentSlot& slot : fleet.slots) domains.insert(slot.host.domain());
+  if (domains.size() < count_hosts(fleet))
+    text += " in " + counted(domains.size(), "failure domain");
+  if (fleet.ignores_racks)
+    text += ". They lie under too few of Slurm's switches for the job to outlive one";
   const auto crowded = std::ranges::find_if(fleet.slots, [](const AgentSlot& slot) {
     return slot.host.slots && *slot.host.slots < slot.workers_on_host;
   });

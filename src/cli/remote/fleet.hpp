@@ -22,12 +22,13 @@ struct Fleet {
   unsigned machines = 0;  // without spares
   bool is_lone = false;
   bool uses_slurm = false;
+  bool ignores_racks = false;             // Slurm's, which are too few or too uneven
   bool has_save = false;                  // so a run can begin with the hosts that answer
   std::vector<std::string> earlier_runs;  // of this launcher, as in Order
 };
 
 // These throw UsageError.
-Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options);
+Fleet deal_out(std::vector<remote::Host> hosts, const RunOptions& options);
 Fleet assemble_fleet(const RunOptions& options);
 
 // Adds spares until that host has so many agents. False if it had them already.
@@ -38,8 +39,11 @@ std::size_t count_hosts(const Fleet& fleet);
 std::string host_names(const Fleet& fleet);
 
 // For another attempt: spares and the other hosts take the place of each host that had a drain.
-// Silent hosts go last, so that the start rests on none of them. False if none is left.
+// Silent hosts go last. False if none is left.
 bool leave_out_drained(Fleet& fleet);
+
+// So that the start rests on none of them.
+void put_silent_last(Fleet& fleet);
 
 // For the user, with a warning if some host gets more workers than it has slots.
 std::string describe(const Fleet& fleet);

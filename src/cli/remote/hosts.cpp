@@ -25,6 +25,7 @@ std::optional<Host> parse_host(const std::vector<std::string>& words) {
   static const std::regex kNamed(R"((?:(\w[\w.-]*)@)?(\w[\w.-]*)(?::(\d{1,6}))?)");
   static const std::regex kIpv6(R"((?:(\w[\w.-]*)@)?([\da-fA-F]*:[\da-fA-F]*:[\da-fA-F:]*)())");
   static const std::regex kSlots(R"((slots|max[_-]slots)=(\d{1,6}))");
+  static const std::regex kDomain(R"(domain=(\w[\w.:/-]*))");
   std::smatch match;
   const auto matches = [&](const std::string& word, const std::regex& pattern) {
     return word.size() <= kMaxWordBytes && std::regex_match(word, match, pattern);
@@ -33,8 +34,13 @@ std::optional<Host> parse_host(const std::vector<std::string>& words) {
   Host host{.name = match[2], .user = match[1]};
   if (match.length(3) > 0) host.slots = std::stoul(match[3]);
   for (const std::string& word : std::span(words).subspan(1)) {
-    if (!matches(word, kSlots)) return std::nullopt;
-    if (match[1] == "slots") host.slots = std::stoul(match[2]);
+    if (matches(word, kDomain) && host.rack.empty()) {
+      host.rack = match[1];
+    } else if (!matches(word, kSlots)) {
+      return std::nullopt;
+    } else if (match[1] == "slots") {
+      host.slots = std::stoul(match[2]);
+    }
   }
   return host;
 }
@@ -69,9 +75,9 @@ std::vector<Host> parse_host_file(std::string_view text, const std::string& sour
     if (words.empty()) continue;
     const std::optional<Host> host = parse_host(words);
     if (!host) {
-      throw UsageError(
-          fmt::format("{}, line {}: give one host a line, as in `node7` or `ann@node7 slots=16`",
-                      source, number));
+      throw UsageError(fmt::format(
+          "{}, line {}: give one host a line, as in `node7` or `ann@node7 slots=16 domain=rack2`",
+          source, number));
     }
     const auto [place, is_new] = places.try_emplace(host->name, hosts.size());
     if (is_new) {
@@ -79,6 +85,12 @@ std::vector<Host> parse_host_file(std::string_view text, const std::string& sour
     } else {  // some schedulers name a host once for each core
       std::optional<unsigned>& slots = hosts[place->second].slots;
       slots = slots.value_or(1) + host->slots.value_or(1);
+      std::string& rack = hosts[place->second].rack;
+      if (rack.empty()) rack = host->rack;
+      if (!host->rack.empty() && host->rack != rack) {
+        throw UsageError(fmt::format("{}, line {}: {} is in domain {} already. Give it one domain",
+                                     source, number, host->name, rack));
+      }
     }
   }
   std::erase_if(hosts, [](const Host& host) { return host.slots == 0U; });

@@ -15,7 +15,9 @@ struct Host {
   std::string address;            // how other hosts reach it; empty if not looked up
   std::optional<unsigned> gpus;   // for its Slurm steps to ask for
   std::optional<unsigned> part;   // of a heterogeneous Slurm job
+  std::string rack;               // or zone. Empty if it is a failure domain by itself
 
+  const std::string& domain() const { return rack.empty() ? name : rack; }
   bool operator==(const Host&) const = default;
 };
 

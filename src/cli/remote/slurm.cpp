@@ -94,6 +94,20 @@ std::map<std::string, unsigned> gpus_by_node(const JobPart& part) {
   return gpus;
 }
 
+// The leaf switch or the block of each node. Empty if Slurm has no topology.
+std::map<std::string, std::string> racks_by_node() try {
+  std::map<std::string, std::string> racks;
+  for (const std::string& line : output_of({"scontrol", "show", "topology"})) {
+    auto fields = fields_of(line);
+    const std::string& rack = fields[fields["Level"] == "0" ? "SwitchName" : "BlockName"];
+    if (rack.empty() || fields["Nodes"].empty()) continue;
+    for (const std::string& node : names_in(fields["Nodes"])) racks.try_emplace(node, rack);
+  }
+  return racks;
+} catch (const UsageError&) {
+  return {};
+}
+
 std::vector<Host> hosts_of(const JobPart& part) {
   const char* list = part.variable("SLURM_JOB_NODELIST");
   if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
@@ -124,6 +138,8 @@ std::vector<Host> slurm_hosts() {
     std::ranges::copy_if(hosts_of(part), std::back_inserter(hosts),
                          [&](const Host& host) { return names.insert(host.name).second; });
   }
+  std::map<std::string, std::string> racks = racks_by_node();
+  for (Host& host : hosts) host.rack = racks[host.name];
   return hosts;
 }
 

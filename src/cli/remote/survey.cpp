@@ -31,6 +31,8 @@ void Survey::add(const Survey& other) {
   used.insert(used.end(), other.used.begin(), other.used.end());
   over.insert(other.over.begin(), other.over.end());
   recorded.insert(other.recorded.begin(), other.recorded.end());
+  addresses.insert(other.addresses.begin(), other.addresses.end());
+  obstacles.insert(other.obstacles.begin(), other.obstacles.end());
   hosts += other.hosts;
   ports.insert(other.ports.begin(), other.ports.end());
   for (const auto& [key, launched] : other.discards) raise_to(discards[key], launched);

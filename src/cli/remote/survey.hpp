@@ -48,8 +48,12 @@ struct Survey {
   // By owner and id: the last launch that had that job for discarded.
   std::map<std::pair<std::string, JobId>, std::int64_t> discards;
 
+  // By host, as the launcher names it.
+  std::map<std::string, std::string> addresses;  // on --network
+  std::map<std::string, std::string> obstacles;  // to running a machine there
+
   void add(const Survey& other);
-  POLDER_FIELDS(disks, used, over, recorded, hosts, ports, discards)
+  POLDER_FIELDS(disks, used, over, recorded, hosts, ports, discards, addresses, obstacles)
 };
 
 // For a relay, once its agent's run has started.

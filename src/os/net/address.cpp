@@ -38,13 +38,14 @@ std::optional<HostPort> parse_address(std::string_view address) {
   return HostPort{std::string(host), port};
 }
 
-std::vector<std::string> local_ips() {
+std::vector<std::string> local_ips(std::string_view interface) {
   ifaddrs* first = nullptr;
   checked(::getifaddrs(&first), "cannot list the network interfaces");
   const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(first, &::freeifaddrs);
   std::vector<std::string> ips;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr) continue;
+    if (entry->ifa_addr == nullptr || (!interface.empty() && interface != entry->ifa_name))
+      continue;
     const int family = entry->ifa_addr->sa_family;
     if (family != AF_INET && family != AF_INET6) continue;
     std::array<char, NI_MAXHOST> text{};

@@ -17,8 +17,8 @@ struct HostPort {
 std::string format_address(const HostPort& address);
 std::optional<HostPort> parse_address(std::string_view address);
 
-// The IP addresses of this machine's interfaces, loopback included.
-std::vector<std::string> local_ips();
+// The IP addresses of this machine's interfaces, loopback included, or of the one so named.
+std::vector<std::string> local_ips(std::string_view interface = {});
 
 // The IP address by which this machine would reach `host`, or none if the name is unknown or there
 // is no route. Sends no packet to the host, but may block on a name lookup.

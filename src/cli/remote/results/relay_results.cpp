@@ -74,6 +74,7 @@ void RelayResults::instruct(const fs::path& disk) const {
   if (instructions.mode == Mode::kShared)
     instructions.clock_lead =
         results::clock_lead_at(fs::path(order_.collect) / order_.marker).least;
+  instructions.host = order_.host;
   leave_instructions(disk, instructions);
 }
 

@@ -42,6 +42,7 @@ struct Order {
   std::string resume_from;
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
+  std::string network;        // on which that is to find the host's address
 
   // Under `--collect`, once the launch has started its job.
   JobId launched_job{};
@@ -53,7 +54,7 @@ struct Order {
   POLDER_FIELDS(name, flags, founders, program, environment, working_directory, scratch, owner,
                 saved_file, key, run, earlier_runs, workers_on_host, collect, marker, host,
                 launched_job, launched_run, new_job, job, discarded, command, former_owner,
-                resume_from, circumstances, only_surveys, disk, offsets)
+                resume_from, circumstances, only_surveys, network, disk, offsets)
 };
 
 }  // namespace polder::remote

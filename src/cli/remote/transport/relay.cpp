@@ -13,6 +13,7 @@
 #include "agent/results/request_file.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
+#include "cli/launch/network_choice.hpp"
 #include "cli/remote/lines/relay_lines.hpp"
 #include "cli/remote/relay_disk.hpp"
 #include "cli/remote/results/relay_results.hpp"
@@ -54,6 +55,16 @@ Message understand(const std::string& bytes) {
   } catch (const Malformed&) {
     throw UsageError("it has another version of Polder");
   }
+}
+
+Survey survey_for(const Order& order) {
+  Survey survey = survey_scratch(order.scratch);
+  try {
+    if (!order.network.empty()) survey.addresses[order.host] = own_ip_on(order.network);
+  } catch (const UsageError& error) {
+    survey.obstacles[order.host] = error.what();
+  }
+  return survey;
 }
 
 class Relay {
@@ -232,7 +243,7 @@ void Relay::take_leave() {
 }
 
 void Relay::run() {
-  if (order_.only_surveys) return wire_.send(survey_scratch(order_.scratch));
+  if (order_.only_surveys) return wire_.send(survey_for(order_));
   become_sole_relay(order_);
   if (const auto stop = order_.disk.empty() ? end_earlier_runs(order_) : std::nullopt) {
     wire_.send(News(Report{*stop}));

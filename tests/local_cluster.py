@@ -96,12 +96,15 @@ class Job:
         env: Optional[dict[str, str]] = None,
         prefix: Sequence[str] = (),
     ):
+        """With the sole option `attach`, it takes up the job in that folder."""
         self.directory = directory
         # Every descendant inherits this mark, whatever its process group or parent becomes.
         self._mark = uuid.uuid4().hex
         self._stdout = directory.with_name(f"{directory.name}-{self._mark[:6]}.stdout")
         self._stderr = self._stdout.with_suffix(".stderr")
         arguments = [program("polder"), "run", *options, "--dir", directory, "--", *command]
+        if list(options) == ["attach"]:
+            arguments = [program("polder"), "attach", "--dir", directory]
         with self._stdout.open("w") as stdout, self._stderr.open("w") as stderr:
             self.launcher = subprocess.Popen(
                 [*prefix, *map(str, arguments)],

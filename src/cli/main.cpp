@@ -7,6 +7,7 @@
 #include "cli/drill/drill.hpp"
 #include "cli/launch/run.hpp"
 #include "cli/path_options.hpp"
+#include "cli/remote/added_hosts.hpp"
 #include "cli/remote/transport/hub.hpp"
 #include "cli/remote/transport/relay.hpp"
 #include "cli/remote/transport/stand_in.hpp"
@@ -73,6 +74,17 @@ int dispatch(int count, char** words) {
   add_directory(drain, path);
   drain.add_option("machine", machine, "Which machine of a --local job, as in m3");
 
+  CLI::App& attach = *app.add_subcommand("attach", "Take up a job whose launcher was lost");
+  add_directory(attach, path);
+  attach.add_option("--page", page, "As for `polder run` (default: the launcher's)")
+      ->type_name("[HOST:]PORT|off");
+
+  std::vector<std::string> hosts;
+  CLI::App& add_hosts = *app.add_subcommand("add-hosts", "Give a running job more spares");
+  add_directory(add_hosts, path);
+  add_hosts.add_option("host", hosts, "As in a host file: node7 ann@node8 domain=rack2")
+      ->required();
+
   DrillOptions drill_options;
   CLI::App& drill =
       *app.add_subcommand("drill", "Put a job through faults, and compare its result");
@@ -112,7 +124,12 @@ int dispatch(int count, char** words) {
         chosen.empty() ? "" : chosen.front()->get_name() + " "));
   }
 
-  if (run) return run_job(run_options);
+  if (run) {
+    run_options.command_line.assign(words + 2, dashes);
+    return run_job(run_options);
+  }
+  if (attach) return attach_job(path, page);
+  if (add_hosts) return remote::add_hosts(path, hosts);
   if (*follows) return follow_status(path, as_json, std::chrono::duration<double>(every));
   if (status) return page.empty() ? show_status(path, as_json) : serve_status(path, page);
   if (stop) return stop_job(path);

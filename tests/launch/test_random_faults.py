@@ -5,6 +5,8 @@ import random
 import signal
 import time
 
+import pytest
+
 from lab import HEAD, Ssh
 from launch.collected import BOOKS
 from launch.remote_processes import signal_on, signal_relay
@@ -113,12 +115,34 @@ class Campaign:
         return self.runs[-1].finish()
 
 
-def test_status_0_means_that_all_has_arrived(lab, start_job, ticker, tmp_path, seed):
+class AttachedCampaign(Campaign):
+    """One stand-in serves all machines, and a new launcher attaches after each fault."""
+
+    def launch(self, more=""):
+        super().launch(f"--logins 1 {more}")
+
+    def kill_stand_in(self, _):
+        self._kill_here(" stand-in ")
+        self.may_repeat = True
+
+    def strike(self):
+        super().strike()
+        if not (self._lab.work / "job/.polder-launch").exists():
+            return  # the job has halted
+        self._random.choice([self.kill_launcher, self.lose_launching_machine])(None)
+        self.may_repeat = True
+        where = {"directory": self._lab.work / "job", "prefix": self._lab.on(HEAD)}
+        self.runs.append(self._start_job("attach", **where))
+        wait_until(lambda: self.runs[-1].stderr, "its first words")
+
+
+@pytest.mark.parametrize("kind", [Campaign, AttachedCampaign])
+def test_status_0_means_that_all_has_arrived(lab, start_job, ticker, tmp_path, seed, kind):
     open_gate, gate = tmp_path, ticker.command[1]
     calm = start_job("--shape 3", program("scribe"), open_gate).finish()
     assert calm.status == 0
 
-    campaign = Campaign(lab, start_job, [program("scribe"), gate], seed)
+    campaign = kind(lab, start_job, [program("scribe"), gate], seed)
     campaign.runs[0].wait_for_superstep(1)
     for _ in range(FAULTS_IN_A_RUN):
         campaign.strike()

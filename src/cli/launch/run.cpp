@@ -18,8 +18,11 @@
 #include "cli/launch/standard_input.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
+#include "cli/remote/launch_record.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/remote/lines/late_lines.hpp"
+#include "cli/remote/slurm.hpp"
+#include "cli/remote/stand_ins.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
@@ -186,10 +189,10 @@ constexpr Duration kFirstPause = std::chrono::seconds(1);
 // Launches the job, and again after each halt that resumes at once or that --resume-attempts
 // covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet,
-              ProgressDisplay& display) {
-  if (settings.start_over) settings.own_job = name_new_job(options);
+              ProgressDisplay& display, std::optional<OrphanedRun> orphan = {}) {
+  if (settings.start_over && !orphan) settings.own_job = name_new_job(options);
   const auto run = [&] {
-    return fleet ? run_remotely(options, settings, *fleet, display)
+    return fleet ? run_remotely(options, settings, *fleet, display, std::exchange(orphan, {}))
                  : run_locally(options, settings);
   };
   Duration pause = kFirstPause;
@@ -249,6 +252,39 @@ std::string last_words(const Ending& ending, const RunOptions& options) {
 }
 
 }  // namespace
+
+int attach_job(const std::filesystem::path& directory, const std::string& page) {
+  raise_descriptor_limit();
+  catch_signals();
+  const remote::LaunchRecord record = remote::read_launch(directory);
+  RunOptions options = remote::enter_launch(record, directory);
+  if (!page.empty()) options.page = page;
+  std::optional<DirectoryLock> lock;
+  if (!await_exit([&] { return (lock = DirectoryLock::try_take(options.directory)).has_value(); }))
+    throw UsageError(fmt::format("the job in {} still has its launcher", directory.string()));
+  if (remote::read_launch(options.directory).dispatch.common.run != record.dispatch.common.run)
+    throw UsageError("another run has begun there just now. Give this command again");
+  if (record.fleet.uses_slurm && !remote::is_allocation_running()) {
+    throw UsageError(
+        "Slurm does not show the job's allocation as running. If it has ended, submit the same "
+        "script again");
+  }
+  const Settings settings = settings_of(options);
+  terminal().set_refuge(options.directory / kUnreadMessagesFile);
+  ProgressDisplay progress_display(options, settings);
+  OrphanedRun orphan{record.dispatch, remote::end_orphaned_stand_ins(options.directory)};
+  terminal().say("taking up the job on " + counted(count_hosts(record.fleet), "host"));
+  if (const auto unread = options.directory / kUnreadOutputFile; exists(unread))
+    terminal().say("lines that had no reader are in " + unread.string());
+  progress_display.start();
+  const Ending ending =
+      launch(options, settings, record.fleet, progress_display, std::move(orphan));
+  progress_display.finish();
+  terminal().say(last_words(ending, options));
+  if (record.fleet.uses_slurm && ending.outcome != Outcome::kUnknown)
+    remote::release_for_lost_script(is_resumable(ending));
+  return exit_status(ending);
+}
 
 int run_job(RunOptions options) {
   raise_descriptor_limit();

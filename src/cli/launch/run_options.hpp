@@ -16,6 +16,8 @@ class App;
 namespace polder {
 
 struct RunOptions {
+  std::vector<std::string> command_line;  // the words that gave them, up to `--`
+
   // The job: the same on every machine.
   std::vector<std::string> program;
   std::string shape;

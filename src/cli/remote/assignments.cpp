@@ -9,6 +9,7 @@
 
 #include "cli/launch/host_list.hpp"
 #include "cli/launch/ports.hpp"
+#include "cli/launch/saved_disks.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/disk_claim.hpp"
@@ -69,26 +70,29 @@ std::string new_run_name() {
   return fmt::format("{:012x}{:08x}", now / std::chrono::milliseconds(1), std::random_device()());
 }
 
+std::uint16_t port_of(const RunOptions& options, const AgentSlot& slot) {
+  return options.port.value_or(kDefaultPort) + slot.place * kPortsPerAgent;
+}
+
 }  // namespace
 
-Assignments::Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet)
-    : options_(options),
-      settings_(settings),
-      fleet_(fleet),
-      saved_(survey_disks(options)),
-      common_{.program = options.program,
-              .environment = environment_for(options),
-              .working_directory = fs::current_path(),
-              .scratch = fs::absolute(scratch_of(options)),
-              .key = new_key(options.directory / kKeyFile),
-              .run = new_run_name(),
-              .earlier_runs = fleet.earlier_runs} {
-  common_.owner = disk_owner(options);
-  common_.job = saved_.job;
-  common_.former_owner = saved_.former_owner;
-  common_.discarded = saved_.discarded;
-  common_.command = command_of(options);
-  common_.circumstances = circumstances_of(options);
+Dispatch begin_dispatch(const RunOptions& options, const Settings& settings, const Fleet& fleet) {
+  const SavedDisks saved = survey_disks(options);
+  Dispatch dispatch{.sees_saved_disks = saved.in_sight > 0, .saved_file = saved.local_file};
+  Order& common = dispatch.common;
+  common = {.program = options.program,
+            .environment = environment_for(options),
+            .working_directory = fs::current_path(),
+            .scratch = fs::absolute(scratch_of(options)),
+            .key = new_key(options.directory / kKeyFile),
+            .run = new_run_name(),
+            .earlier_runs = fleet.earlier_runs};
+  common.owner = disk_owner(options);
+  common.job = saved.job;
+  common.former_owner = saved.former_owner;
+  common.discarded = saved.discarded;
+  common.command = command_of(options);
+  common.circumstances = circumstances_of(options);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone                ? kLoopback
@@ -103,33 +107,40 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
       std::ranges::find_if(fleet.slots.begin() + std::ssize(hosts), fleet.slots.end(), is_far);
   if (others.empty() && !fleet.is_lone && far != fleet.slots.end())
     others.push_back(far->host.name);
-  spans_hosts_ = !others.empty();
+  dispatch.spans_hosts = !others.empty();
   for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     const std::string host =
-        spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
+        dispatch.spans_hosts && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
     const std::string ip = ip_of(host).value_or(host);
-    founders_.push_back({host, spans_hosts_ && is_loopback(ip) ? ip_towards(others) : ip,
-                         port_of(fleet.slots[slot])});
+    dispatch.founders.push_back({host,
+                                 dispatch.spans_hosts && is_loopback(ip) ? ip_towards(others) : ip,
+                                 port_of(options, fleet.slots[slot])});
   }
-  std::vector<std::size_t> first_slots(founders_.size());
+  std::vector<std::size_t> first_slots(dispatch.founders.size());
   std::iota(first_slots.begin(), first_slots.end(), 0);
-  dealt_ = dealing_order(fleet.slots.size(), first_slots, settings);
-  if (fleet.slots.size() > 1) common_.founders = founders_;
-  if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
+  dispatch.dealt = dealing_order(fleet.slots.size(), first_slots, settings);
+  if (fleet.slots.size() > 1) common.founders = dispatch.founders;
+  if (!options.collect.empty()) mark_for_collecting(common, options.collect, options.directory);
+  return dispatch;
+}
+
+Assignments::Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet,
+                         Dispatch dispatch)
+    : options_(options), settings_(settings), fleet_(fleet), dispatch_(std::move(dispatch)) {
+  const Order& common = dispatch_.common;
+  if (!common.marker.empty())
+    write_marker(fs::path(common.collect) / common.marker, options.directory);
 }
 
 Assignments::~Assignments() {
   std::error_code ignored;
-  if (!common_.marker.empty()) fs::remove(fs::path(common_.collect) / common_.marker, ignored);
-}
-
-std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
-  return options_.port.value_or(kDefaultPort) + slot.place * kPortsPerAgent;
+  if (!dispatch_.common.marker.empty())
+    fs::remove(fs::path(dispatch_.common.collect) / dispatch_.common.marker, ignored);
 }
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
-  Assignment assignment{host.name,        tree_.routes_to(host.name), common_,
+  Assignment assignment{host.name,        tree_.routes_to(host.name), dispatch_.common,
                         options_.archive, fleet_.uses_slurm,          settings.cut_off};
   Order& order = assignment.order;
   order.name = slot.name;
@@ -141,12 +152,12 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   if (settings.start_over) order.new_job = settings.own_job;
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
   add("--domain=" + host.domain());
-  add(fmt::format("--port={}", port_of(slot)));
+  add(fmt::format("--port={}", port_of(options_, slot)));
   if (fleet_.is_lone) {
     add(fmt::format("--address={}", kLoopback));
   } else if (!options_.network.empty()) {
     add("--network=" + options_.network);
-  } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {
+  } else if (is_numeric(host.name) && !(dispatch_.spans_hosts && is_loopback(host.name))) {
     add("--address=" + host.name);
   }
   if (!options_.archive.empty()) add("--archive=" + options_.archive.string());
@@ -159,25 +170,26 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
 std::vector<std::string> Assignments::block_of(std::size_t number) const {
   const std::size_t pods = settings_.shape.pod_count();
   std::vector<std::string> block;
-  for (number %= pods; number < dealt_.size() && block.size() < kMostEnvoys; number += pods) {
-    const std::size_t at = dealt_[number];
+  for (number %= pods; number < dispatch_.dealt.size() && block.size() < kMostEnvoys;
+       number += pods) {
+    const std::size_t at = dispatch_.dealt[number];
     const Host& host = fleet_.slots[at].host;
-    const std::string& name = at < founders_.size()   ? founders_[at].host
-                              : !host.address.empty() ? host.address
-                                                      : host.name;
-    if (fleet_.is_lone || (spans_hosts_ && is_loopback(name))) return {};
-    block.push_back(format_address({name, port_of(fleet_.slots[at])}));
+    const std::string& name = at < dispatch_.founders.size() ? dispatch_.founders[at].host
+                              : !host.address.empty()        ? host.address
+                                                             : host.name;
+    if (fleet_.is_lone || (dispatch_.spans_hosts && is_loopback(name))) return {};
+    block.push_back(format_address({name, port_of(options_, fleet_.slots[at])}));
   }
   return block;
 }
 
 Assignment Assignments::first(std::size_t slot) const {
   Assignment assignment = make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
-  const std::size_t number = std::ranges::find(dealt_, slot) - dealt_.begin();
+  const std::size_t number = std::ranges::find(dispatch_.dealt, slot) - dispatch_.dealt.begin();
   assignment.order.flags.push_back(fmt::format("--host-number={}", number));
   if (const std::vector<std::string> block = block_of(number); !block.empty())
     assignment.order.flags.push_back(fmt::format("--block={}", fmt::join(block, ",")));
-  if (slot < founder_count()) assignment.order.saved_file = saved_.local_file;
+  if (slot < founder_count()) assignment.order.saved_file = dispatch_.saved_file;
   return assignment;
 }
 

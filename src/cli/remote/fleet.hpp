@@ -14,6 +14,7 @@ struct AgentSlot {
   std::uint64_t workers_on_host = 0;
   bool is_drained = false;  // or taken from the allocation
   bool was_silent = false;  // when the last run ended
+  POLDER_FIELDS(host, name, place, workers_on_host, is_drained, was_silent)
 };
 
 struct Fleet {
@@ -25,6 +26,7 @@ struct Fleet {
   bool ignores_racks = false;             // Slurm's, which are too few or too uneven
   bool has_save = false;                  // so a run can begin with the hosts that answer
   std::vector<std::string> earlier_runs;  // of this launcher, as in Order
+  POLDER_FIELDS(slots, machines, is_lone, uses_slurm, ignores_racks, has_save, earlier_runs)
 };
 
 // These throw UsageError.
@@ -33,6 +35,9 @@ Fleet assemble_fleet(const RunOptions& options);
 
 // Adds spares until that host has so many agents. False if it had them already.
 bool give_agents_to(Fleet& fleet, const std::string& host, std::size_t count);
+
+// As spares, all or none. One that was drained gets its slots back. Returns the slots to start.
+std::vector<std::size_t> add_spare_hosts(Fleet& fleet, const std::vector<remote::Host>& hosts);
 
 // Sorted.
 std::size_t count_hosts(const Fleet& fleet);

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "model/ids.hpp"
+
 namespace polder::remote {
 
 struct Host {
@@ -19,6 +21,7 @@ struct Host {
 
   const std::string& domain() const { return rack.empty() ? name : rack; }
   bool operator==(const Host&) const = default;
+  POLDER_FIELDS(name, user, slots, address, gpus, part, rack)
 };
 
 std::vector<std::string> words_of(const std::string& text);

@@ -9,8 +9,9 @@
 #include "agent/output/line_log.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/added_hosts.hpp"
 #include "cli/remote/adoption.hpp"
-#include "cli/remote/assignments.hpp"
+#include "cli/remote/launch_record.hpp"
 #include "cli/remote/results/launcher_results.hpp"
 #include "cli/remote/run_ending.hpp"
 #include "cli/remote/stand_ins.hpp"
@@ -54,18 +55,18 @@ bool is_awake(const MachineStatus& machine) { return machine.live && !machine.pa
 class RemoteRun {
  public:
   RemoteRun(const RunOptions& options, const Settings& settings, Fleet& fleet,
-            ProgressDisplay& display)
+            ProgressDisplay& display, remote::Dispatch dispatch)
       : options_(options),
         settings_(settings),
         fleet_(fleet),
         display_(display),
-        assignments_(options, settings, fleet) {
+        assignments_(options, settings, fleet, std::move(dispatch)) {
     if (!options.collect.empty()) results_.emplace(options, assignments_.run());
   }
 
   ~RemoteRun() { display_.take(std::nullopt); }
 
-  Ending run();
+  Ending run(const std::optional<OrphanedRun>& orphan);
 
  private:
   JobStatus look(Duration patience);
@@ -75,6 +76,8 @@ class RemoteRun {
   void mention_held_lines(const JobStatus& job);
   bool may_start_spares() const;
   void start_stand_in(std::size_t slot);
+  void take_up_machines(const OrphanedRun& orphan);
+  void add_hosts(const std::vector<remote::Host>& hosts);
   void start_due_machines(const JobStatus& job);
   bool is_hidden(const JobStatus& job) const;
   bool have_most_ended() const;
@@ -98,12 +101,13 @@ class RemoteRun {
   bool has_started_ = false;
   bool is_stopping_ = false;
   bool is_closing_ = false;  // the stand-ins have been told to kill their agents
-  const std::string hosts_ = host_names(fleet_);
+  std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
   // In --dir, until this run is known to have taken its place.
   std::optional<SavedElsewhere> saved_ = saved_elsewhere(options_, hosts_);
   Time held_since_ = Time::clock::now();  // the far future once the user knows
   Time hold_look_due_;
+  remote::HostDesk desk_{assignments_.run()};
   std::jthread noting_run_;  // the archive may be slow
   remote::StandIns stand_ins_{options_.directory, machines_.size(),
                               std::max(remote::block_size_for(machines_.size()),
@@ -181,7 +185,7 @@ bool RemoteRun::may_start_spares() const {
   std::size_t come = 0;
   for (std::size_t slot = 0; slot < assignments_.founder_count(); ++slot)
     come += machines_[slot].stand_in_exit || stand_ins_.has_report(slot);
-  return !assignments_.sees_saved_disks() || 2 * come > assignments_.founder_count();
+  return !assignments_.dispatch().sees_saved_disks || 2 * come > assignments_.founder_count();
 }
 
 void RemoteRun::on_end(const remote::StandIns::End& end) {
@@ -213,6 +217,34 @@ void RemoteRun::start_stand_in(std::size_t slot) {
     terminal().say(error.what());
     on_end({slot, StandInExit::kNotStarted});
   }
+}
+
+// A folder has a bookmark for as long as its agent may have more to say.
+void RemoteRun::take_up_machines(const OrphanedRun& orphan) {
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    const fs::path& directory = stand_ins_.directory(slot);
+    stand_ins_.recall(slot);
+    if (orphan.held_slots.contains(slot) || fs::exists(directory / kBookmarkFile)) {
+      on_end({.slot = slot, .was_killed = true});
+    } else {
+      on_end({slot, stand_ins_.has_report(slot) ? StandInExit::kEnded : StandInExit::kNotStarted});
+    }
+  }
+}
+
+void RemoteRun::add_hosts(const std::vector<remote::Host>& hosts) {
+  if (!has_started_ || is_stopping_)
+    throw UsageError(is_stopping_ ? "the job is stopping" : "the job has not started yet");
+  const std::vector<std::size_t> slots = add_spare_hosts(fleet_, hosts);
+  machines_.resize(fleet_.slots.size());
+  stand_ins_.grow_to(fleet_.slots.size());
+  for (const std::size_t slot : slots) {
+    machines_[slot].due = {};
+    if (!machines_[slot].stand_in_exit) machines_[slot].stand_in_exit = StandInExit::kNotStarted;
+  }
+  assignments_.note_new_hosts();
+  hosts_ = host_names(fleet_);
+  record_launch(options_, settings_, fleet_, assignments_.dispatch());
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
@@ -384,9 +416,14 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   return ending;
 }
 
-Ending RemoteRun::run() {
-  fleet_.earlier_runs.push_back(assignments_.run());
-  for (JobStatus job;; job = look(kLookGap)) {
+Ending RemoteRun::run(const std::optional<OrphanedRun>& orphan) {
+  if (orphan) {
+    take_up_machines(*orphan);
+  } else {
+    fleet_.earlier_runs.push_back(assignments_.run());
+    record_launch(options_, settings_, fleet_, assignments_.dispatch());
+  }
+  for (JobStatus job = orphan ? look(kLookGap) : JobStatus();; job = look(kLookGap)) {
     // A stop gets the whole cut-off time to reach the hosts.
     if (signals().ask_to_end() && !std::exchange(is_stopping_, true)) heard_ = clock_.now();
     const remote::RunSight sight = sight_of(job);
@@ -397,6 +434,7 @@ Ending RemoteRun::run() {
         return *found;
       }
       job = let_agents_exit(*found);
+      remote::forget_launch(options_.directory);
       if (sight.is_interrupted && (sight.is_hidden || is_hidden(job)) && !have_most_ended())
         return remote::out_of_reach(job.job_save);
       note_earlier_finish(job);
@@ -405,6 +443,7 @@ Ending RemoteRun::run() {
       if (found->outcome == Outcome::kRefused && !has_started_ && has_halted) return *found;
       return check_results(job.ending.value_or(*found), job);
     }
+    desk_.serve(std::bind_front(&RemoteRun::add_hosts, this));
     if (is_stopping_) {
       stand_ins_.signal_all(SIGUSR1);
     } else {
@@ -416,8 +455,10 @@ Ending RemoteRun::run() {
 }  // namespace
 
 Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet,
-                    ProgressDisplay& display) {
-  Ending ending = RemoteRun(options, settings, fleet, display).run();
+                    ProgressDisplay& display, const std::optional<OrphanedRun>& orphan) {
+  remote::Dispatch dispatch =
+      orphan ? orphan->dispatch : remote::begin_dispatch(options, settings, fleet);
+  Ending ending = RemoteRun(options, settings, fleet, display, std::move(dispatch)).run(orphan);
   // No host may have reported yet.
   if (ending.outcome == Outcome::kHalted)
     ending.job_save = std::max(ending.job_save, last_job_save(options.directory));

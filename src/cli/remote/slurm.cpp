@@ -175,6 +175,13 @@ std::vector<std::string> polder_over_slurm(const Host& host, std::string_view su
   return command;
 }
 
+bool is_allocation_running() { return !allocated_nodes().empty(); }
+
+void release_for_lost_script(bool may_requeue) {
+  if (const char* node = std::getenv("SLURMD_NODENAME")) ::setenv(kScriptNode, node, 1);
+  release_if_orphaned(may_requeue);
+}
+
 bool is_in_a_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
 
 bool was_launched_from_a_node() { return std::getenv(kScriptNode) != nullptr; }

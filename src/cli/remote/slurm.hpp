@@ -26,6 +26,10 @@ class Allocation {
   Time question_due_;
 };
 
+// For a launcher that has attached to the job. The second is as release_if_orphaned.
+bool is_allocation_running();
+void release_for_lost_script(bool may_requeue);
+
 // For a relay.
 bool is_in_a_step();
 bool was_launched_from_a_node();

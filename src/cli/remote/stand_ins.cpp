@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/disk/folder.hpp"
+#include "agent/disk/lock.hpp"
 #include "cli/remote/writers.hpp"
 #include "model/errors.hpp"
 
@@ -30,13 +32,39 @@ void make_room_for_tasks(std::size_t machines, std::size_t block_size) {
                   machines, least, limit.rlim_max));
 }
 
+fs::path folder_of(const fs::path& job, std::size_t slot) { return job / fmt::format("m{}", slot); }
+
 }  // namespace
 
+std::set<std::size_t> end_orphaned_stand_ins(const fs::path& job) {
+  std::set<std::size_t> slots;
+  std::set<pid_t> stand_ins;
+  for (const auto& [slot, folder] : machine_directories(job)) {
+    const std::optional<pid_t> holder = DirectoryLock::holder(folder);
+    if (!holder) continue;
+    slots.insert(slot);
+    if (stand_ins.contains(*holder)) continue;
+    if (DirectoryLock::is_open_in(*holder, folder)) {
+      stand_ins.insert(*holder);
+    } else if (!await_exit([&folder = folder] { return !DirectoryLock::is_held(folder); })) {
+      throw UsageError(fmt::format(
+          "{} is still in use on {}. Give this command there, or once that host is down",
+          folder.string(), read_report(folder).value_or(AgentReport{.host = "another host"}).host));
+    }
+  }
+  for (const pid_t stand_in : stand_ins) ::killpg(stand_in, SIGKILL);
+  for (const std::size_t slot : slots) const DirectoryLock has_exited(folder_of(job, slot));
+  return slots;
+}
+
 StandIns::StandIns(const fs::path& job, std::size_t machines, std::size_t block_size)
-    : block_size_(block_size) {
+    : job_(job), block_size_(block_size) {
   make_room_for_tasks(machines, block_size);
-  for (std::size_t slot = 0; slot < machines; ++slot)
-    machines_.push_back({job / fmt::format("m{}", slot)});
+  grow_to(machines);
+}
+
+void StandIns::grow_to(std::size_t machines) {
+  while (machines_.size() < machines) machines_.push_back({folder_of(job_, machines_.size())});
 }
 
 std::vector<std::size_t> StandIns::taken_up_in(std::size_t block) const {
@@ -54,9 +82,9 @@ std::size_t StandIns::machine_count() const {
 
 StandIns::Block StandIns::start(std::size_t block) {
   std::vector<std::string> command{own_program(), "stand-in"};
-  const std::size_t end = std::min(machines_.size(), (block + 1) * block_size_);
-  for (std::size_t slot = block * block_size_; slot < end; ++slot)
-    command.push_back("--dir=" + directory(slot).string());
+  // Also of the machines that may be added later.
+  for (std::size_t place = 0; place < block_size_; ++place)
+    command.push_back("--dir=" + folder_of(job_, block * block_size_ + place).string());
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
           "cannot make a socket for a stand-in");
@@ -66,7 +94,7 @@ StandIns::Block StandIns::start(std::size_t block) {
 }
 
 void StandIns::take_up(std::size_t slot) {
-  machines_[slot].last = read_machine_status(directory(slot));
+  recall(slot);
   const std::size_t block = slot / block_size_;
   if (!blocks_.contains(block)) blocks_.emplace(block, start(block));
   blocks_.at(block).tether.send(
@@ -79,7 +107,7 @@ std::vector<StandIns::End> StandIns::wait(Duration patience) {
   std::vector<End> ends;
   const auto note_end = [&](End end) {
     machines_[end.slot].is_taken_up = false;
-    machines_[end.slot].last = read_machine_status(directory(end.slot));
+    recall(end.slot);
     ends.push_back(end);
   };
   std::set<std::size_t> reporters;

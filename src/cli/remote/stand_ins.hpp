@@ -3,12 +3,17 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "cli/launch/agent_processes.hpp"
 #include "cli/remote/transport/tether.hpp"
 #include "cli/status/machine_status.hpp"
 
 namespace polder::remote {
+
+// Kills those that a lost launcher has left, and not their agents. Returns the slots that they
+// held. Throws UsageError, and kills none, if one is out of this host's reach.
+std::set<std::size_t> end_orphaned_stand_ins(const std::filesystem::path& job);
 
 class StandIns {
  public:
@@ -18,6 +23,8 @@ class StandIns {
   const std::filesystem::path& directory(std::size_t slot) const {
     return machines_[slot].directory;
   }
+
+  void grow_to(std::size_t machines);
 
   // The machine's folder must have an assignment.
   void take_up(std::size_t slot);
@@ -34,6 +41,7 @@ class StandIns {
   // As AgentProcesses::wait.
   std::vector<End> wait(Duration patience);
 
+  void recall(std::size_t slot) { machines_[slot].last = read_machine_status(directory(slot)); }
   bool has_report(std::size_t slot) const { return machines_[slot].last.has_value(); }
   std::vector<MachineStatus> statuses() const;  // of those that have one
 
@@ -58,6 +66,7 @@ class StandIns {
   std::vector<std::size_t> taken_up_in(std::size_t block) const;
   Block start(std::size_t block);
 
+  std::filesystem::path job_;
   std::size_t block_size_;
   std::vector<Machine> machines_;  // by slot
   AgentProcesses processes_{false};

@@ -49,8 +49,9 @@ struct Survey {
   std::map<std::pair<std::string, JobId>, std::int64_t> discards;
 
   // By host, as the launcher names it.
-  std::map<std::string, std::string> addresses;  // on --network
-  std::map<std::string, std::string> obstacles;  // to running a machine there
+  std::map<std::string, std::string> addresses;   // on --network, or empty, if it has no obstacle
+  std::map<std::string, std::string> obstacles;   // to running a machine there
+  std::map<std::string, std::string> complaints;  // of its login, which only the asker hears
 
   void add(const Survey& other);
   POLDER_FIELDS(disks, used, over, recorded, hosts, ports, discards, addresses, obstacles)

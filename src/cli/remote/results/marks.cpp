@@ -52,11 +52,17 @@ std::string mark_folder(const fs::path& folder, const fs::path& job) {
   const fs::path directory = fs::weakly_canonical(fs::absolute(job), ignored);
   const std::string prefix = fmt::format("{}{:016x}-", kMarkerPrefix, fs::hash_value(directory));
   std::string marker = fmt::format("{}{:08x}", prefix, std::random_device()());
-  fs::create_directories(folder, ignored);
   remove_leftovers(folder, prefix);
-  if (!(std::ofstream(folder / marker) << host_name() << '\n' << directory.native() << '\n'))
-    throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
+  write_marker(folder / marker, job);
   return marker;
+}
+
+void write_marker(const fs::path& marker, const fs::path& job) {
+  std::error_code ignored;
+  const fs::path directory = fs::weakly_canonical(fs::absolute(job), ignored);
+  fs::create_directories(marker.parent_path(), ignored);
+  if (!(std::ofstream(marker) << host_name() << '\n' << directory.native() << '\n'))
+    throw UsageError(fmt::format("cannot write to --collect {}", marker.parent_path().string()));
 }
 
 std::string receiver_mark(const Order& order) {

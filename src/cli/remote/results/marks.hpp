@@ -17,4 +17,7 @@ std::string draft_name(const std::string& mark);
 // Where `name` in `folder` leads, relative to the folder if that is within it. Empty for nowhere.
 std::string destination_of(const std::filesystem::path& folder, const std::filesystem::path& name);
 
+// For a launcher that takes up the run of another.
+void write_marker(const std::filesystem::path& marker, const std::filesystem::path& job);
+
 }  // namespace polder::remote

@@ -57,10 +57,24 @@ Message understand(const std::string& bytes) {
   }
 }
 
+void enter_surroundings(const Order& order) {
+  std::error_code error;
+  fs::current_path(order.working_directory, error);
+  if (error) {
+    throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
+                                 order.working_directory, error.message()));
+  }
+  for (const auto& [name, value] : order.environment) ::setenv(name.c_str(), value.c_str(), 1);
+}
+
 Survey survey_for(const Order& order) {
   Survey survey = survey_scratch(order.scratch);
   try {
-    if (!order.network.empty()) survey.addresses[order.host] = own_ip_on(order.network);
+    if (!order.program.empty()) {
+      enter_surroundings(order);
+      find_program(order.program.front());
+    }
+    survey.addresses[order.host] = order.network.empty() ? "" : own_ip_on(order.network);
   } catch (const UsageError& error) {
     survey.obstacles[order.host] = error.what();
   }
@@ -108,12 +122,7 @@ class Relay {
 };
 
 void Relay::start_agent() {
-  std::error_code error;
-  fs::current_path(order_.working_directory, error);
-  if (error) {
-    throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
-                                 order_.working_directory, error.message()));
-  }
+  enter_surroundings(order_);
   require_saved_file(order_);
   results_.open_folder();
   disk_ = claim_disk_for(order_);
@@ -123,7 +132,6 @@ void Relay::start_agent() {
   const std::vector<Descriptor> streams = lines_.begin(disk_);
   mention_other_saves(order_, disk_, streams[index(Stream::kMessages)].get());
   results_.instruct(disk_);
-  for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
   std::vector<std::string> command{own_program(),
                                    "run",
@@ -227,7 +235,7 @@ void Relay::release_allocation(const std::stop_token& stop) const {
       !read_report(disk_).value_or(AgentReport()).ending.value_or(Ending()).was_asked;
   for (Time due = Time::clock::now() + kSlurmGap; !stop.stop_requested();) {
     std::this_thread::sleep_for(kLookGap);
-    if (Time::clock::now() < due || !is_unheard()) continue;
+    if (Time::clock::now() < due || !is_unheard() || has_stood_down()) continue;
     release_if_orphaned(may_requeue);
     due = Time::clock::now() + kSlurmGap;
   }
@@ -262,10 +270,11 @@ void Relay::run() {
     heed_requests(is_busy ? 0ms : patience);
   }
   if (is_in_a_step() || kill_due_) outlive_agent();
-  if (!was_launched_from_a_node() || !has_seen_the_job_end()) return take_leave();
+  if (!was_launched_from_a_node() || has_stood_down() || !has_seen_the_job_end())
+    return take_leave();
   const std::jthread releaser(std::bind_front(&Relay::release_allocation, this));
   take_leave();
-  while (!is_dismissed_ && !signals().terminate)
+  while (!is_dismissed_ && !signals().terminate && !has_stood_down())
     wire_.is_closed() ? std::this_thread::sleep_for(kReportGap) : heed_requests(kReportGap);
 }
 

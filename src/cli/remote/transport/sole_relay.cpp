@@ -18,16 +18,20 @@ constexpr Duration kLookGap = 10ms;
 constexpr Duration kPatience = 1s;  // a relay that is frozen takes the signal before all else
 
 std::atomic<int> held_name = -1;
+std::atomic<bool> is_succeeded = false;
 
 // A write that waits starts again after this, and goes nowhere.
 void stand_down(int) {
   const int error = errno;
   const int nowhere = ::open("/dev/null", O_RDWR);
   for (const int ours : {STDIN_FILENO, STDOUT_FILENO, held_name.load()}) ::dup2(nowhere, ours);
+  is_succeeded = true;
   errno = error;
 }
 
 }  // namespace
+
+bool has_stood_down() { return is_succeeded; }
 
 void become_sole_relay(const Order& order) {
   std::signal(SIGHUP, stand_down);

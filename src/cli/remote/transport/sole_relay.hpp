@@ -8,4 +8,7 @@ namespace polder::remote {
 // Closes the connection of the agent's earlier relay, and lets a later one close this one's.
 void become_sole_relay(const Order& order);
 
+// Whether a later relay has taken its place.
+bool has_stood_down();
+
 }  // namespace polder::remote

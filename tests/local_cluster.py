@@ -71,7 +71,7 @@ def has_exited(pid: int) -> bool:
     """With all its threads. It need not have been reaped."""
     try:
         handle = os.pidfd_open(pid)
-    except ProcessLookupError:
+    except (ProcessLookupError, FileNotFoundError):  # the second if a thread has its id by now
         return True
     try:
         return bool(select.select([handle], [], [], 0)[0])

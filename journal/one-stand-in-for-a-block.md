@@ -49,7 +49,18 @@ Silence is measured on a clock that advances at most a second between two readin
 
 ## Measured
 
-`tests/launch/measure_launcher.py`, once each, on four cores of a very busy host. Slurm had two hubs and a `SlurmdTimeout` of 10 s. Requests for steps include those that Slurm refused.
+As in `tests/launch/measure_launcher.py`, once each, on four cores of a very busy host. On the launching machine, with 16 hosts and `--collect`:
+
+| machines | processes | threads | MiB |
+|---|---|---|---|
+| 64 | 97 | 355 | 171 |
+| 128 | 97 | 483 | 186 |
+| 128, with a stand-in for each | 161 | 675 | 292 |
+
+Threads still grow until a block has three machines. From 192 machines to 4,096, the stand-ins have 576 by calculation, besides the logins.
+The launching machine's calls by path were not obtained: under that load strace saw next to none, of the old launcher too. Nor was 1,024 machines' start run.
+
+Slurm had two hubs and a `SlurmdTimeout` of 10 s. Requests for steps include those that Slurm refused.
 
 | nodes | requests at the start | nodes lost at once | requests in the next 30, 60 and 90 s |
 |---|---|---|---|

@@ -67,6 +67,14 @@ The other two stay because real workers start together, and real keepers answere
 
 We did not copy the neighbours' views into each pod's opening. That saves no further round trip, and would make the plan five times as large. The store's limit on its size is what bounds a resume.
 
+## Crashes, and real agents
+
+With `--scale 1024 --storm 200 --every-pod`, all 16 pods were protected 3.4 s after a crash in each, and 3.7 s before the links were woken. That was with the tree alone.
+Both runs had a core that is three times as slow, and evicted the live leader on it. They stepped after 17.8 and 15.8 s, against 14.0 before the tree. We did not trace that difference.
+At 4,096 machines that run did not finish on a busy host, so there is no figure.
+
+130 real agents on four busy cores (`test_envoys.py --fleet=128`) lost a machine in each pod, the root among them, stopped, resumed, and gave a calm run's digest. They evicted no live machine, with `--dead-after 10`.
+
 ## What is left: the leader
 
 The goal was 300 messages a second for every role. Leaders miss it while they save or recover.

@@ -70,8 +70,17 @@ class TwoRings : public testing::Test, Observer {
 };
 
 TEST_F(TwoRings, SaveAlthoughMostPositionsAreFiftyStepsOld) {
-  run_for(5s);
-  EXPECT_GE(notes_["save"], 10);
+  // A save is due twice a second, so one that was missed would leave such a span without any.
+  run_for(1s);
+  for (int span = 0; span < 6; ++span) {
+    const std::vector<PodStatus> before = pods_of(world_);
+    run_for(750ms);
+    for (const std::size_t pod : {0, 1}) {
+      EXPECT_GT(pods_of(world_).at(pod).saved[kJobLevel].superstep,
+                before.at(pod).saved[kJobLevel].superstep);
+    }
+  }
+  EXPECT_GE(notes_["save"], 16);
   for (const PodStatus& pod : pods_of(world_)) {
     EXPECT_GT(index(pod.saved[kJobLevel].superstep), 1000);
   }
@@ -112,8 +121,8 @@ void expect_within(const RoleCosts& costs, const std::map<std::string, Rate>& bu
 
 TEST_P(Roles, KeepToTheirBudgets) {
   const RoleReport report = measure_roles(GetParam(), 1);
-  expect_within(report.stepping, {{"root", {600, 700e3}},
-                                  {"leader", {600, 700e3}},
+  expect_within(report.stepping, {{"root", {550, 650e3}},
+                                  {"leader", {550, 650e3}},
                                   {"deputy", {160, 70e3}},
                                   {"keeper", {100, 30e3}},
                                   {"member", {160, 30e3}},

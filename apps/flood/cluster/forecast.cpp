@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "cluster/deadline.hpp"
+#include "cluster/evidence_pool.hpp"
 #include "cluster/loading_notice.hpp"
 #include "cluster/meetings.hpp"
+#include "cluster/migration/early_loops.hpp"
 #include "cluster/migration/predecessor.hpp"
 #include "cluster/migration/release_0_4.hpp"
 #include "cluster/outline.hpp"
@@ -12,6 +14,7 @@
 #include "cluster/stretch.hpp"
 #include "cluster/swap.hpp"
 #include "core/digest.hpp"
+#include "core/first_evidence.hpp"
 
 namespace flood {
 namespace {
@@ -20,8 +23,10 @@ class Forecast {
  public:
   // If `given` is hollow, `whole_problem` is set.
   Forecast(polder::Job& job, const Commission& commission, const Problem& given,
-           std::function<Problem()> whole_problem, const migration::Predecessor* old)
+           std::function<Problem()> whole_problem, const migration::Predecessor* old,
+           bool has_early_loops)
       : job_(job),
+        has_early_loops_(has_early_loops),
         whole_problem_(std::move(whole_problem)),
         asked_duration_(given.duration),
         loading_(job.rank() == kEditor && !given.feeds.empty() ? std::make_unique<LoadingNotice>()
@@ -34,10 +39,7 @@ class Forecast {
                                           : nullptr),
         clock_(job.state<Clock>("time")),
         found_here_(job.state<Evidence>("survey here")),
-        speed_(job.state<float>("speed")),
-        overdraft_(job.state<float>("overdraft")),
-        outlet_depth_(job.state<float>("outlet depth")),
-        soundings_(job.list<Index>("soundings")),
+        pool_(job),
         from_{given.start_time} {
     if (problem_.frame_every > 0)
       frames_.emplace(job, problem_, fields_, commission.frame_store,
@@ -59,7 +61,8 @@ class Forecast {
       read_initial_water(problem_, bed, fields_.next_water(own));
       if (fields_.network()) fields_.network()->restore(own, problem_.earlier.nodes());
       if (recorder_) recorder_->start(step, own);
-      if (!problem_.time_step) begin_first_period(step);
+      if (!problem_.time_step)
+        begin_first_period(step, first_evidence(problem_, fields_.water(own).depth));
       if (frames_) frames_->offer_folder(step);
     }
     fields_.check_requirements(job_, problem_);
@@ -73,12 +76,17 @@ class Forecast {
                           {fields_, recorder_.get(), frames_ ? &*frames_ : nullptr,
                            meetings_ ? &*meetings_ : nullptr});
     if (problem_.time_step) return;
-    for (const polder::Step& step : job_.once()) begin_first_period(step);
+    for (const polder::Step& step : job_.once()) {
+      const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
+      begin_first_period(step, {survey_at_rest(depth, depth.window)});
+    }
   }
 
   // Returns the clock at the end.
   Clock run() {
-    Clock clock(problem_, {job_.get(speed_)}, from_);
+    Clock clock = Clock::from(
+        problem_, has_early_loops_ ? Evidence{{pool_.speed(job_)}} : pool_.all(job_, problem_),
+        from_);
     if (problem_.time_step && !frames_ && !meetings_) {
       // Nothing needs all machines to reach the same step.
       const Index steps = fixed_step_count(problem_);
@@ -147,9 +155,8 @@ class Forecast {
   }
 
   // The first review will see the currents.
-  void begin_first_period(const polder::Step& step) const {
-    const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
-    step.max(speed_, survey_at_rest(depth, depth.window).speed);
+  void begin_first_period(const polder::Step& step, const Evidence& here) const {
+    pool_.add(step, here);
     fields_.stencil().keep(step);
   }
 
@@ -174,20 +181,13 @@ class Forecast {
   void end_period(const polder::Step& outer, Clock& clock) {
     const bool is_guessed = clock.awaits_review();
     for (const polder::Step& step : job_.once()) {
-      step.max(speed_, step.get(found_here_).survey.speed);
-      step.max(overdraft_, step.get(found_here_).survey.overdraft);
-      step.max(outlet_depth_, step.get(found_here_).survey.outlet_depth);
-      step.sum_each(soundings_, step.get(found_here_).depths.counts);
+      pool_.add(step, step.get(found_here_));
       step.set(found_here_, {});
       if (meetings_) meetings_->look(step, clock.time());
       if (deadline_) deadline_->look(step);
     }
-    Soundings depths;
-    std::ranges::copy(outer.get(soundings_), depths.counts.begin());
-    const bool stands =
-        !is_guessed ||
-        clock.review(problem_, {outer.get(speed_), outer.get(overdraft_), outer.get(outlet_depth_)},
-                     depths);
+    const auto [found, depths] = pool_.all(outer, problem_);
+    const bool stands = !is_guessed || clock.review(problem_, found, depths);
     if (frames_ && is_guessed) frames_->settle(outer, stands);
     const bool has_news = stands && meetings_ && meetings_->take_news(outer);
     if (has_news) {
@@ -205,6 +205,7 @@ class Forecast {
   }
 
   polder::Job& job_;
+  bool has_early_loops_;                    // see migration/early_loops.hpp
   std::function<Problem()> whole_problem_;  // while this worker has only a hollow one
   double asked_duration_;                   // by the scenario as it is now
   std::unique_ptr<LoadingNotice> loading_;
@@ -214,10 +215,7 @@ class Forecast {
   std::unique_ptr<Recorder> recorder_;
   polder::State<Clock> clock_;          // at the start of the stretch
   polder::State<Evidence> found_here_;  // in the period so far
-  polder::State<float> speed_;
-  polder::State<float> overdraft_;
-  polder::State<float> outlet_depth_;
-  polder::List<Index> soundings_;
+  EvidencePool pool_;
   Clock::Moment from_;
   std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;
@@ -256,6 +254,7 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   const bool keeps_results = static_cast<bool>(commission.open_results);
   const auto old = migration::Predecessor::take_over(job, commission.problem,
                                                      commission.exchange_every, keeps_results);
+  const bool has_early_loops = migration::has_early_loops(job);
   const bool leads_seat = std::ranges::count(job.untyped().seat_starts(), job.rank()) > 0;
   const bool is_shared = !old && is_outline_shared(job, commission);
   const Outline outline =
@@ -286,7 +285,8 @@ void run_forecast(polder::Job& job, const Commission& commission) {
   };
   const bool is_hollow = is_shared && !leads_seat && !outline.needs_all;
   Forecast forecast(job, commission, is_hollow ? outline.hollow_problem() : whole_problem(),
-                    is_hollow ? whole_problem : std::function<Problem()>(), old.get());
+                    is_hollow ? whole_problem : std::function<Problem()>(), old.get(),
+                    has_early_loops);
   old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), commission.open_results);
 }

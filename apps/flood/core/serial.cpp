@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/digest.hpp"
+#include "core/first_evidence.hpp"
 #include "core/flood_times.hpp"
 #include "core/high_water.hpp"
 #include "core/reference.hpp"
@@ -104,7 +105,8 @@ Summary run_serial(const Problem& given, Results* results) {
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);
 
-  Clock clock(problem, survey_at_rest(model->water().depth, grid));
+  Clock clock = Clock::from(problem, first_evidence(problem, model->water().depth.part(grid)),
+                            {problem.start_time});
   const WaterBuffer kept(grid);
   while (!clock.finished(problem)) {
     copy(model->water(), kept.water(), grid);

@@ -44,13 +44,12 @@ std::string place_of(const Span& span, const Scenario& scenario) {
                      map.y(static_cast<double>(span.row) + 0.5));
 }
 
-// The depth beyond which water takes short steps of its own, as the first review will find it.
+// The depth beyond which water takes short steps of its own, as the clock will find it.
 std::optional<float> common_depth(const Problem& problem, const Census& census, const Span& start) {
   if (problem.time_step) return std::nullopt;
-  Clock clock(problem, {start.speed});
-  while (!clock.ends_period(problem)) clock.next(problem);
-  clock.review(problem, {start.speed}, census.depths);
-  const scheme::DeepWater deep = clock.deep_water(problem);
+  const scheme::DeepWater deep =
+      Clock::from(problem, {{start.speed}, census.depths}, {problem.start_time})
+          .deep_water(problem);
   return deep.short_steps > 0 ? std::optional(deep.common_depth) : std::nullopt;
 }
 

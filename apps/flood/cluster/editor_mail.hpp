@@ -16,7 +16,7 @@ class EditorMail {
   using Give = std::function<Values(const polder::Step&)>;
   using Take = std::function<void(const polder::Step&, Values)>;
 
-  // A declaration. The other calls stand where a loop of the job may.
+  // A declaration. The other calls stand where a loop of the job may, unless they take a step.
   EditorMail(polder::Job& job, const std::string& name)
       : job_(job), in_pod_(job.list<T>(name + " of a pod")) {}
 
@@ -30,6 +30,13 @@ class EditorMail {
       step.set(in_pod_, {});
       if (step.rank() == kEditor) take(step, merge(std::move(all)));
     }
+  }
+
+  // The same in a superstep of the job, where no loop may stand. It passes two boundaries.
+  void gather(const polder::Step& step, const Give& give, const Take& take,
+              const std::function<Values(Values)>& merge) const {
+    Values all = collect(step, leaders(), merge(collect(step, members(), give(step))));
+    if (step.rank() == kEditor) take(step, merge(std::move(all)));
   }
 
   // Each worker takes those of the editor's values whose `rank` is its own.

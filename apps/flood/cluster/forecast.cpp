@@ -19,6 +19,9 @@
 namespace flood {
 namespace {
 
+// Each stretch is planned step by step, and most of a long plan may be wasted.
+constexpr std::size_t kMostReviewsInStretch = 32;
+
 class Forecast {
  public:
   // If `given` is hollow, `whole_problem` is set.
@@ -96,9 +99,9 @@ class Forecast {
     for (const polder::Step& outer : job_.supersteps()) {
       if (meetings_ && meetings_->catch_up(outer)) stretch_.reset();
       if (outer.number() > 0) clock = outer.get(clock_);
-      show_progress(clock.standing_time());
+      show_progress(clock.time());
       if (!clock.finished(problem_)) {
-        take_stretch(clock);
+        take_stretch(outer, clock);
         if (clock.ends_period(problem_)) end_period(outer, clock);
       }
       outer.set(clock_, clock);
@@ -167,24 +170,67 @@ class Forecast {
                                        [this](double time) { show_progress(time); });
   }
 
-  // Up to the next frame or the period's end, for which all machines must reach the same step.
-  void take_stretch(Clock& clock) {
+  // Up to the next frame, or to a period's end for which all machines must stop.
+  void take_stretch(const polder::Step& outer, Clock& clock) {
     const Clock before = clock;
+    // To show a frame that has waited for its period takes loops of the job.
+    const bool has_draft = !problem_.time_step && !clock.starts_period();
+    const std::size_t most_reviews = has_early_loops_ || has_draft ? 0 : kMostReviewsInStretch;
+    Stretch::Reviews reviews{
+        .survey = [&](const polder::Step& step,
+                      Index end) { survey(step, clock_after(step, before, end)); },
+        .review =
+            [&](const polder::Step& step, Index end) {
+              return review_in_passing(step, clock_after(step, before, end));
+            }};
     bool has_frame = false;
-    do {
-      has_frame = ends_frame(problem_, clock.next(problem_));
-    } while (!has_frame && !clock.ends_period(problem_));
-    stretch().take(before, clock.steps() - before.steps());
-    if (has_frame) frames_->write(clock.time(), false);
+    while (!(has_frame = ends_frame(problem_, clock.next(problem_)))) {
+      if (!clock.ends_period(problem_)) continue;
+      if (clock.has_last_report() || reviews.after.size() == most_reviews) break;
+      reviews.after.push_back(clock.steps() - before.steps());
+    }
+    const Index steps = clock.steps() - before.steps();
+    const Index taken = stretch().take(before, steps, reviews);
+    if (!reviews.after.empty()) clock = clock_after(outer, before, taken);
+    if (has_frame && taken == steps) frames_->write(clock.time(), false);
+  }
+
+  // So many steps into the stretch, with what its reviews have told it.
+  Clock clock_after(const polder::Step& step, const Clock& before, Index steps) const {
+    Clock clock = std::ranges::max({before, step.get(clock_)}, {}, &Clock::steps);
+    while (clock.steps() < before.steps() + steps) clock.next(problem_);
+    return clock;
+  }
+
+  // It commits to nothing.
+  void survey(const polder::Step& step, const Clock& clock) {
+    pool_.add(step, step.get(found_here_));
+    if (meetings_) meetings_->look(step, clock.time());
+    if (deadline_) deadline_->look(step);
+  }
+
+  // Ends a period while machines run on into the next. If that would not be as they expect, it
+  // returns false, and leaves all to end_period().
+  bool review_in_passing(const polder::Step& step, const Clock& unreviewed) {
+    Clock clock = unreviewed;
+    const bool is_guessed = clock.awaits_review();
+    if (is_guessed) {
+      const auto [found, depths] = pool_.all(step, problem_);
+      if (!clock.review(problem_, found, depths) || !clock.goes_on_as(unreviewed)) return false;
+    }
+    if (meetings_ && !meetings_->hold_in_passing(step, clock)) return false;
+    step.set(found_here_, {});
+    step.set(clock_, clock);
+    show_progress(clock.time());
+    if (is_guessed) fields_.stencil().keep(step);
+    return true;
   }
 
   void end_period(const polder::Step& outer, Clock& clock) {
     const bool is_guessed = clock.awaits_review();
     for (const polder::Step& step : job_.once()) {
-      pool_.add(step, step.get(found_here_));
+      survey(step, clock);
       step.set(found_here_, {});
-      if (meetings_) meetings_->look(step, clock.time());
-      if (deadline_) deadline_->look(step);
     }
     const auto [found, depths] = pool_.all(outer, problem_);
     const bool stands = !is_guessed || clock.review(problem_, found, depths);
@@ -194,7 +240,7 @@ class Forecast {
       clock.follow(problem_);
       stretch_.reset();
     }
-    show_progress(clock.standing_time());
+    show_progress(clock.time());
     if (clock.finished(problem_)) return;
     for (const polder::Step& step : outer.pod().once()) {
       if (is_guessed) stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
@@ -213,7 +259,7 @@ class Forecast {
   const Problem& problem_;
   Fields fields_;
   std::unique_ptr<Recorder> recorder_;
-  polder::State<Clock> clock_;          // at the start of the stretch
+  polder::State<Clock> clock_;          // at the stretch's start, or its last review
   polder::State<Evidence> found_here_;  // in the period so far
   EvidencePool pool_;
   Clock::Moment from_;

@@ -149,12 +149,25 @@ void Meetings::show_results(const Clock& clock) {
   if (due.rasters) rasters_pace_.time([&] { recorder_->write(results, clock, updates_.taken()); });
 }
 
-// A replay must not put its older tables over newer ones, which may even be the final ones.
+bool Meetings::hold_in_passing(const Step& review, const Clock& clock) {
+  const Due due = bulletins_ ? review.get(due_) : Due();
+  if (due.rasters || !review.get(news_).empty()) return false;
+  if (!due.tables) return true;
+  tables_pace_.time([&] {
+    recorder_->collect(&review);
+    write_tables(review, clock);
+  });
+  return true;
+}
+
 void Meetings::show_tables(const Clock& clock) {
   recorder_->collect();
-  for (const Step& step : job_.pod().once()) {
-    if (has_looked_) bulletins_().show(recorder_->tables(step, clock, with_owed(updates_.taken())));
-  }
+  for (const Step& step : job_.pod().once()) write_tables(step, clock);
+}
+
+// A replay must not put its older tables over newer ones, which may even be the final ones.
+void Meetings::write_tables(const Step& step, const Clock& clock) {
+  if (has_looked_) bulletins_().show(recorder_->tables(step, clock, with_owed(updates_.taken())));
 }
 
 Meetings::Pace::Pace(std::chrono::seconds least_gap, double share,

@@ -34,6 +34,10 @@ class Meetings {
   bool take_news(const polder::Step& outer);
   void show_results(const Clock& clock);
 
+  // In place of those two, in a review inside an advance. Returns false, and has done nothing, if
+  // news or rasters need the advance to end.
+  bool hold_in_passing(const polder::Step& review, const Clock& clock);
+
  private:
   // Spaces a chore out, so that it takes at most a share of the run.
   class Pace {
@@ -63,6 +67,7 @@ class Meetings {
   std::vector<FeedRow> with_owed(std::vector<FeedRow> rows) const;
   Updates::News next_news(double now);
   void show_tables(const Clock& clock);
+  void write_tables(const polder::Step& step, const Clock& clock);
 
   polder::Job& job_;
   Updates& updates_;

@@ -81,7 +81,7 @@ void Recorder::go_back(const polder::Step& step, const Clock& clock) const {
   step.set(settled_, entries);
 }
 
-void Recorder::collect() const {
+void Recorder::collect(const polder::Step* review) const {
   const auto give = [&](const polder::Step& step) {
     std::vector<Ledger::Entry> entries = step.get(settled_);
     for (Ledger::Entry& entry : entries) entry.period = kLongAgo;
@@ -92,7 +92,7 @@ void Recorder::collect() const {
     std::ranges::copy(step.get(collected_), std::back_inserter(all));
     step.set(collected_, summed(std::move(all)));
   };
-  mail_.gather(give, take, summed);
+  review ? mail_.gather(*review, give, take, summed) : mail_.gather(give, take, summed);
 }
 
 Tables Recorder::tables(const polder::Step& step, const Clock& clock,

@@ -31,9 +31,12 @@ class Recorder {
               const Model::Outcome& outcome);
   void measure(const Slice& slice, const Tick& tick);
 
-  // Moves what those have noted for slices before the step `end` into private state. Their advance
-  // began after the forecast's first `steps`.
+  // Moves what those have noted for slices before the step `end` into private state. They can be
+  // taken back only as far as the forecast's first `steps`.
   void settle(const polder::Step& step, Index steps, Index end = std::numeric_limits<Index>::max());
+
+  // Forgets what those have noted for slices from the step `first` on.
+  void undo(Index first) { noted_.drop_from(first); }
 
   // Takes on what was recorded before this run's first step.
   void adopt(const polder::Step& step, const Ledger& ledger);
@@ -50,8 +53,8 @@ class Recorder {
 
   // The rest stand where a loop of the job may, once all steps so far stand.
 
-  // Brings the ledgers to the editor.
-  void collect() const;
+  // Brings the ledgers to the editor. It may also stand in a `review`.
+  void collect(const polder::Step* review = nullptr) const;
 
   // These go by what it has collected. The first is for the editor alone.
   Tables tables(const polder::Step& step, const Clock& clock,

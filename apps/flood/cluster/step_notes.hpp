@@ -31,6 +31,12 @@ class StepNotes {
     }
   }
 
+  // Drops the notes of this step and the later ones. No kernel may be running.
+  void drop_from(Index first) {
+    for (Book& book : books_)
+      book.by_step.erase(book.by_step.lower_bound(first), book.by_step.end());
+  }
+
  private:
   struct alignas(64) Book {
     std::mutex mutex;

@@ -8,16 +8,23 @@
 
 namespace flood {
 
-// Some steps in a row that need no word from the whole job: the model as the rules of a stencil.
+// Some steps in a row that are known beforehand: the model as the rules of a stencil.
 class Stretch {
  public:
   // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
-  // `has_reached` hears of each superstep's end, unless its steps may yet be taken back.
+  // `has_reached` hears of each superstep's end, though its steps may yet be taken back.
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Evidence> found, std::function<void(double time)> has_reached);
 
-  // Takes the clock's next `steps` steps.
-  void take(const Clock& clock, Index steps);
+  // The periods that end before the stretch does. The calls are those of polder::Rules.
+  struct Reviews {
+    std::vector<Index> after;  // so many steps
+    std::function<void(const polder::Step&, Index end)> survey;
+    std::function<bool(const polder::Step&, Index end)> review;
+  };
+
+  // Takes the clock's next `steps` steps, or fewer if a review ends it. Returns how many.
+  Index take(const Clock& clock, Index steps, const Reviews& reviews = {});
 
   // For a problem that has been completed, before any step is prepared.
   void renew_model() { model_ = std::make_unique<Model>(problem_); }
@@ -27,7 +34,8 @@ class Stretch {
   const Model::Terms* terms(Index step) const;
   void step_slice(const Slice& slice);
   void note(const Slice& slice, const Tick& tick, const Survey& survey);
-  void settle(const polder::Step& step, Index end);
+  void settle(const polder::Step& step, Index end, std::span<const Index> reviews);
+  void undo(Index first);
 
   const Problem& problem_;
   const Fields& fields_;

@@ -2,6 +2,8 @@
 
 #include <bit>
 #include <cstring>
+#include <map>
+#include <mutex>
 
 #include "core/problem.hpp"
 #include "core/results.hpp"
@@ -18,8 +20,9 @@ struct FinalCell {
 // What a forecast hands over.
 struct Kept {
   std::vector<Report> reports;
-  std::vector<FinalCell> cells;  // with an arrival time of 0 where no water came
-  bool is_shared = true;         // or else the editor must write it all
+  std::vector<FinalCell> cells;               // with an arrival time of 0 where no water came
+  bool is_shared = true;                      // or else the editor must write it all
+  std::map<std::string, std::string> frames;  // the files of those that were held
 };
 
 // Results that stay in memory.
@@ -71,7 +74,11 @@ class KeptResults final : public Results {
         std::memcpy(cells.at(window.top + row, window.left), &body[row * row_bytes], row_bytes);
       }
     }
-    void write_in_frames(const std::string&, std::string_view) const override {}
+    void write_in_frames(const std::string& name, std::string_view bytes) const override {
+      static std::mutex mutex;
+      const std::scoped_lock lock(mutex);
+      results.kept_.frames[name] = bytes;
+    }
     void write_rest(const Tables& tables, std::span<const BlockPlace>,
                     std::span<const std::string>) const override {
       results.kept_.reports = tables.reports;

@@ -1,4 +1,5 @@
-// Periods that are reviewed inside an advance, among retakes, news, crashes and resumes.
+// Periods that are reviewed inside an advance, among retakes, news, frames, crashes and resumes.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -7,6 +8,8 @@
 #include "../worker/hub.hpp"
 #include "core/clock.hpp"
 #include "core/digest.hpp"
+#include "core/first_evidence.hpp"
+#include "core/reference.hpp"
 #include "core/serial.hpp"
 #include "kept_forecast.hpp"
 #include "problems.hpp"
@@ -15,6 +18,50 @@ namespace flood {
 namespace {
 
 using polder::testing::Hub;
+
+// Nobody can make its folder, so frames are held. A chunk's bytes are its values.
+FrameStore store_in_memory() {
+  return {"/proc/self/out/frames.zarr", [](auto&&...) { return polder::zarr::Mosaic::Files(); },
+          [](auto values) {
+            return std::string(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+          },
+          [](auto bytes, auto values) { std::memcpy(values.data(), bytes.data(), bytes.size()); }};
+}
+
+// By the plain loop, for a grid of one chunk and a run with no news.
+std::map<std::string, std::string> frames_of(const Problem& problem) {
+  if (problem.frame_every == 0) return {};
+  const Window grid = problem.grid();
+  Reference model(problem);
+  std::map<std::string, std::string> frames;
+  const auto add_frame = [&] {
+    std::vector<float> depths;
+    for_each_cell(grid, [&](Index row, Index column) {
+      const bool is_wall = *model.ground().bed.at(row, column) >= kWall;
+      depths.push_back(is_wall ? kNoData : *model.water().depth.at(row, column));
+    });
+    frames.emplace(fmt::format("{}/{}.0.0", kFrameLayer, frames.size()),
+                   store_in_memory().pack(depths));
+  };
+  add_frame();
+  const WaterBuffer kept(grid);
+  Clock clock = Clock::from(problem, first_evidence(problem, model.water().depth.part(grid)), {});
+  while (!clock.finished(problem)) {
+    copy(model.water(), kept.water(), grid);
+    const auto standing = frames;
+    Evidence found;
+    do {
+      const Tick tick = clock.next(problem);
+      found.survey = found.survey | model.step(tick).found;
+      if (ends_frame(problem, tick)) add_frame();
+    } while (!clock.ends_period(problem));
+    found.depths.add(model.water().depth, grid, problem.dry_depth);
+    if (problem.time_step || clock.review(problem, found.survey, found.depths)) continue;
+    copy(kept.water(), model.water(), grid);
+    frames = standing;
+  }
+  return frames;
+}
 
 class Schedule : public testing::TestWithParam<int> {
  protected:
@@ -32,8 +79,9 @@ class Schedule : public testing::TestWithParam<int> {
     if (GetParam() % 3 != 2)
       problem.inflows = {{{{44, 44, 46, 46}}, {{gush, gush + 1, gush + 9}, {0, 5000, 0}}}};
     if (GetParam() % 6 == 5) problem.time_step = 0.3;
-    const auto news = static_cast<double>(draw(100, 1000));
-    problem.rains = {{{0, 50, 50, 75}, Series::constant(0)}};
+    if (GetParam() >= 6) problem.frame_every = static_cast<double>(draw(8, 150));
+    const auto news = static_cast<double>(problem.frame_every > 0 ? 2000 : draw(100, 1000));
+    problem.rains = {{{0, 50, 50, 75}, Series::constant(1e-5)}};
     problem.rains[0].rate.feed = 1;
     problem.feeds = {
         {"duration", [end = problem.duration](double, double) { return Series::constant(end); }},
@@ -60,6 +108,8 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
   const Summary serial = run_serial(problem, &collector);
   EXPECT_TRUE(problem.inflows.empty() || serial.steps_taken_back > 0);
 
+  const auto frames = frames_of(problem);
+
   std::once_flag has_slept;
   problem.feeds[0].read = [&, read = problem.feeds[0].read](double now, double asked) {
     const auto until_tables_are_due = [] { std::this_thread::sleep_for(std::chrono::seconds(1)); };
@@ -80,6 +130,7 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
     KeptBulletins bulletins(problem, so_far, see);
     Commission with_bulletins = commission(problem, every, kept);
     with_bulletins.bulletins = [&]() -> Bulletins& { return bulletins; };
+    with_bulletins.frame_store = store_in_memory();
     run_forecast(job, with_bulletins);
   };
 
@@ -91,6 +142,7 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
     ASSERT_FALSE(hub->lines.empty());
     EXPECT_EQ(hub->lines.back(), digest_line(serial.digest));
     EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
+    EXPECT_TRUE(kept.frames == frames);
     for (int crash = 0; crash < 3; ++crash) {
       const auto rank = static_cast<polder::Rank>(draw(0, std::ssize(hub->workers) - 1));
       EXPECT_EQ(hub->replay(rank, pick(hub->workers[index(rank)].saves), program), "");

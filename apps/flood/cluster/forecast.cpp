@@ -4,6 +4,7 @@
 
 #include "cluster/deadline.hpp"
 #include "cluster/evidence_pool.hpp"
+#include "cluster/itinerary.hpp"
 #include "cluster/loading_notice.hpp"
 #include "cluster/meetings.hpp"
 #include "cluster/migration/early_loops.hpp"
@@ -170,29 +171,23 @@ class Forecast {
                                        [this](double time) { show_progress(time); });
   }
 
-  // Up to the next frame, or to a period's end for which all machines must stop.
+  // Up to a frame or a period's end for which all machines must stop.
   void take_stretch(const polder::Step& outer, Clock& clock) {
     const Clock before = clock;
-    // To show a frame that has waited for its period takes loops of the job.
-    const bool has_draft = !problem_.time_step && !clock.starts_period();
-    const std::size_t most_reviews = has_early_loops_ || has_draft ? 0 : kMostReviewsInStretch;
-    Stretch::Reviews reviews{
-        .survey = [&](const polder::Step& step,
-                      Index end) { survey(step, clock_after(step, before, end)); },
-        .review =
-            [&](const polder::Step& step, Index end) {
-              return review_in_passing(step, clock_after(step, before, end));
-            }};
-    bool has_frame = false;
-    while (!(has_frame = ends_frame(problem_, clock.next(problem_)))) {
-      if (!clock.ends_period(problem_)) continue;
-      if (clock.has_last_report() || reviews.after.size() == most_reviews) break;
-      reviews.after.push_back(clock.steps() - before.steps());
-    }
-    const Index steps = clock.steps() - before.steps();
-    const Index taken = stretch().take(before, steps, reviews);
-    if (!reviews.after.empty()) clock = clock_after(outer, before, taken);
-    if (has_frame && taken == steps) frames_->write(clock.time(), false);
+    const Itinerary way = plan_stretch(problem_, clock, frames_ && frames_->held(),
+                                       has_early_loops_ ? 0 : kMostReviewsInStretch);
+    const auto survey_at = [&](const polder::Step& step, Index end) {
+      const Clock then = clock_after(step, before, end);
+      if (way.frames.contains(end)) frames_->hold_in_passing(step, then.time());
+      if (then.ends_period(problem_)) survey(step, then);
+    };
+    const auto review_at = [&](const polder::Step& step, Index end) {
+      const Clock then = clock_after(step, before, end);
+      return !then.ends_period(problem_) || review_in_passing(step, then);
+    };
+    const Index taken = stretch().take(before, way.steps, {way.reviews, survey_at, review_at});
+    if (!way.reviews.empty()) clock = clock_after(outer, before, taken);
+    if (taken == way.steps && way.frames.contains(taken)) frames_->write(clock.time(), false);
   }
 
   // So many steps into the stretch, with what its reviews have told it.
@@ -220,6 +215,7 @@ class Forecast {
     }
     if (meetings_ && !meetings_->hold_in_passing(step, clock)) return false;
     step.set(found_here_, {});
+    if (frames_) frames_->keep_in_passing(step);
     step.set(clock_, clock);
     show_progress(clock.time());
     if (is_guessed) fields_.stencil().keep(step);

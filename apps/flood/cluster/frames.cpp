@@ -55,10 +55,21 @@ HeldFrames::Fill Frames::cells_in(const polder::Step& step) const {
   return std::bind_front(fill, fields_.ground(own).bed, fields_.water(own).depth);
 }
 
+void Frames::add_held(const polder::Step& step, double time) const {
+  held_->add(step, time, window_of(fields_.stencil().own(step).box()), cells_in(step));
+}
+
+void Frames::hold_in_passing(const polder::Step& review, double time) const {
+  add_held(review, time);
+  if (!drafts_) keep_in_passing(review);
+}
+
+void Frames::keep_in_passing(const polder::Step& review) const {
+  if (held_) held_->settle(review, true);
+}
+
 void Frames::hold(double time, bool stands) const {
-  for (const polder::Step& step : job_.once()) {
-    held_->add(step, time, window_of(fields_.stencil().own(step).box()), cells_in(step));
-  }
+  for (const polder::Step& step : job_.once()) add_held(step, time);
   if (!stands && drafts_) return;
   for (const polder::Step& step : job_.pod().once()) held_->settle(step, true);
 }

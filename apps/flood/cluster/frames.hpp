@@ -31,9 +31,14 @@ class Frames {
   // Frames of chosen time steps are shown once their period stands.
   void settle(const polder::Step& outer, bool stands) const;
 
+  // In place of those two, in a review inside an advance. Only held frames need no loop of the job.
+  void hold_in_passing(const polder::Step& review, double time) const;
+  void keep_in_passing(const polder::Step& review) const;
+
  private:
   HeldFrames::Fill cells_in(const polder::Step& step) const;
   void hold(double time, bool stands) const;
+  void add_held(const polder::Step& step, double time) const;
 
   polder::Job& job_;
   const Fields& fields_;

@@ -16,7 +16,7 @@ class Stretch {
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Evidence> found, std::function<void(double time)> has_reached);
 
-  // The periods that end before the stretch does. The calls are those of polder::Rules.
+  // Those before the stretch's end. The calls are those of polder::Rules.
   struct Reviews {
     std::vector<Index> after;  // so many steps
     std::function<void(const polder::Step&, Index end)> survey;

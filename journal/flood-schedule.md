@@ -40,6 +40,8 @@ and leaves one home for retakes and news. It also lets jobs of earlier releases 
 Tables were due at nearly every period, so they now travel in the review, as two swaps. An `all_gather` would have given every worker all ledgers.
 Held frames are taken at a review with no collective.
 
+The share of the work in the status now moves with each superstep. We first moved the simulated time too, but people take that for a promise that its frames and tables are final.
+
 ## What each change gains
 
 MEASURED

@@ -57,14 +57,15 @@ void Deadline::look(const Step& step) {
 }
 
 // An agent would mix up the editor's share with those of its pod-mates.
-void Deadline::show(double time) {
+void Deadline::show(double standing, double reached) {
   if (job_.rank() != kEditor && job_.pod().first_rank() == kEditor) return;
   if (rehearsal_.valid() && rehearsal_.wait_for(0s) == std::future_status::ready)
     workload_ = rehearsal_.get();
-  job_.show_progress(time, problem_.duration, "s simulated", problem_.start_time,
-                     workload_ ? std::optional(workload_->share_by(problem_, time)) : std::nullopt);
+  job_.show_progress(
+      standing, problem_.duration, "s simulated", problem_.start_time,
+      workload_ ? std::optional(workload_->share_by(problem_, reached)) : std::nullopt);
   if (workload_ && job_.untyped().job_id() == 0)
-    tell_alone(time, workload_->share_by(problem_, time));
+    tell_alone(reached, workload_->share_by(problem_, reached));
 }
 
 // Each line goes by the pace since the last, and comes after half as long again as the run has

@@ -25,7 +25,8 @@ class Deadline {
   // Now and then, in a superstep of the job that has no inner loop.
   void look(const polder::Step& step);
 
-  void show(double time);
+  // The share of the work also counts the steps from `standing` to `reached`, which await a review.
+  void show(double standing, double reached);
 
  private:
   using Timer = std::chrono::steady_clock;

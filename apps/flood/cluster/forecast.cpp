@@ -50,7 +50,7 @@ class Forecast {
                       old ? old->frame_chunk() : std::nullopt, old != nullptr);
     if (problem_.feeds.empty()) return;
     meetings_.emplace(job, updates_, recorder_.get(), commission.bulletins);
-    deadline_.emplace(job, problem_, fields_).show(from_.time);
+    deadline_.emplace(job, problem_, fields_).show(from_.time, from_.time);
     if (loading_)
       loading_->set_own_cells(problem_.grid().size() * fields_.stencil().threads() /
                               deadline_->cores());
@@ -100,7 +100,7 @@ class Forecast {
     for (const polder::Step& outer : job_.supersteps()) {
       if (meetings_ && meetings_->catch_up(outer)) stretch_.reset();
       if (outer.number() > 0) clock = outer.get(clock_);
-      show_progress(clock.time());
+      show_progress(clock);
       if (!clock.finished(problem_)) {
         take_stretch(outer, clock);
         if (clock.ends_period(problem_)) end_period(outer, clock);
@@ -113,7 +113,7 @@ class Forecast {
   }
 
   void finish(const Clock& clock, const OpenResults& open_results) {
-    show_progress(clock.time());
+    show_progress(clock);
     const auto sum = job_.state<std::uint64_t>("digest");
     for (const polder::Step& step : job_.once()) {
       const Slice own = fields_.stencil().own(step);
@@ -153,9 +153,14 @@ class Forecast {
   }
 
   // A made-up forecast is one counted loop, from which the runtime can tell the time left.
-  void show_progress(double time) {
+  void show_progress(const Clock& clock) {
+    standing_time_ = clock.standing_time();
+    show_reached(clock.time());
+  }
+
+  void show_reached(double time) {
     loading_.reset();
-    if (deadline_) deadline_->show(time);
+    if (deadline_) deadline_->show(problem_.time_step ? time : standing_time_, time);
   }
 
   // The first review will see the currents.
@@ -168,7 +173,7 @@ class Forecast {
   Stretch& stretch() {
     return stretch_ ? *stretch_
                     : stretch_.emplace(problem_, fields_, recorder_.get(), found_here_,
-                                       [this](double time) { show_progress(time); });
+                                       [this](double time) { show_reached(time); });
   }
 
   // Up to a frame or a period's end for which all machines must stop.
@@ -217,7 +222,7 @@ class Forecast {
     step.set(found_here_, {});
     if (frames_) frames_->keep_in_passing(step);
     step.set(clock_, clock);
-    show_progress(clock.time());
+    show_progress(clock);
     if (is_guessed) fields_.stencil().keep(step);
     return true;
   }
@@ -236,7 +241,7 @@ class Forecast {
       clock.follow(problem_);
       stretch_.reset();
     }
-    show_progress(clock.time());
+    show_progress(clock);
     if (clock.finished(problem_)) return;
     for (const polder::Step& step : outer.pod().once()) {
       if (is_guessed) stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
@@ -259,6 +264,7 @@ class Forecast {
   polder::State<Evidence> found_here_;  // in the period so far
   EvidencePool pool_;
   Clock::Moment from_;
+  double standing_time_ = 0;  // as last shown
   std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;
   std::optional<Meetings> meetings_;

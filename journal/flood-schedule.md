@@ -44,14 +44,19 @@ The share of the work in the status now moves with each superstep. We first move
 
 ## What each change gains
 
-MEASURED
+These are counts for `coast` with 600 cells a side and 1,500 s, on seed 11. The host was too busy for wall times, so none of this has been timed, on one host or on many.
 
-The 75 physics cases are mostly violent, and show what the two changes of the clock cost, on seed 5:
+| | advances that the clock needs | periods, each with a `keep` | steps |
+|---|---|---|---|
+| before | 9 | 9 | 1,572 |
+| the sounded start alone | 5 | 5 | 1,573 |
+| the band alone | 4 | 9 | 1,543 |
+| both | 1 | 5 | 1,544 |
 
-| | stops | reviews that stop nobody | steps | steps taken again |
-|---|---|---|---|---|
-| before | 1,696 | 0 | 130,070 | 11,456 |
-| with both | 1,128 | 288 | 131,575 | 11,520 |
+The band's step happens to fit 51 times between two reports, where the old one needed 52.
+
+The 75 physics cases are mostly violent, and show what the two changes of the clock cost. On seed 5 all pass, in 131,575 steps where they took 130,070. As many periods are taken again as before.
+Most of their reviews still change the step, so a flood that changes quickly gains little.
 
 ## The cost of deep water
 
@@ -60,6 +65,7 @@ So a short step costs about 0.21 of such a cell's step. We tell the stencil 0.25
 
 ## Not built
 
+- **Stepping through any recovery.** A review needs every machine, so the others get only as far beyond it as they can bank. At a reach of 9 that is a ninth of the usual steps.
 - **A charge for the reach in the choice of the common depth.** The short steps are about 1.9 times the ratio of the waves' speeds, so the reach times the pace hardly depends on the common depth.
   On `coast` a charge of 0.1 for each cell of reach adds 0.20 of the full pace at 28 m and 0.18 at 110 m, where the rest of the work differs by about 0.17. The choice stays. The charge could only turn short steps off, which doubles the time on one host.
 - **Keeping less often than reviewing.** `coast` now has five copies in 1,580 steps, each worth 5 to 8 steps. Half of them would save 1%, and a retake would go back twice as far.

@@ -62,7 +62,7 @@ We then blamed the boundaries, at 0.5 s each. That was mostly wrong too: with a 
 
 - **The review inside one advance.** We had blamed `keep` for the 12% of all CPU in `memcmp`. It was the stencil mirroring dry ground, which [its graph of tasks](stencil-task-graph.md) has ended.
   `Rules::review` has one period for a whole advance, and the periods of a short run all differ. In a long run the stencil's rig promises 77 to 81%, but the tables are due at nearly every period there, and would end the advance.
-  It needs a clock that keeps its step within a band, and tables that travel in the review's collective.
+  It needs a clock that keeps its step within a band, and tables that travel in the review's collective. [It has since been built](flood-schedule.md).
 - **Frames and results beside the steps.** They are bound by the same cores. Syncing 1,955 files takes 0.03 s on a quiet disk, although one run on a shared disk waited 6 s. Syncing 64 at once was no faster than 8.
 - **Boxes without an `all_gather`.** It is 131 KB for each worker at 4,096, once for each frame.
 

@@ -62,7 +62,7 @@ The census rows include [deep banks](stencil-banks.md), which at this reach only
 | the same with four crashes | 294, 316 | 294, 285 |
 | all wet, 448 machines, 6,000 steps | 105.3, 104.3, 106.8 | 105.4, 104.2, 105.5 |
 
-With 4,096 machines on land, in boxes of 4,219, the tree was 40% useful.
+With 4,096 machines on land, in boxes of 4,219, the tree took 301 s and was 40% useful. The census with `cost` takes 154 s, at 78% (one seed, with reviews in both).
 
 ### How large a group
 

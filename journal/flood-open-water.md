@@ -68,6 +68,20 @@ So the patch gains 13% on a plain sea and nothing on a shelf, and the medians of
 Its first form differed from the scalar loop where a river enters over the grid's edge, whose speed counts towards unrest. Only vectors of one lane showed that.
 One loop for pushing, braking and filling, and the same with each stage a vector behind the last, were no faster than two loops.
 
+## Against the release
+
+The product, with the two smaller changes and with others to loading, ran in turn with `40150740` on that EPYC. These are medians and ranges of six runs in seconds of CPU, with equal digests. It has no AVX-512.
+
+| | release | now |
+|---|---|---|
+| `coast`, 2,048², 450 s | 17.6 (16.8 to 18.6) | 16.8 (16.5 to 16.9) |
+| a sloshing sea | 12.5 (12.2 to 13.0) | 12.6 (12.3 to 13.4) |
+| Test 8A | 9.5 (9.3 to 10.0) | 9.6 (9.3 to 10.1) |
+| Merewether | 10.0 (9.7 to 10.4) | 10.2 (9.9 to 10.6) |
+| Malpasset | 3.3 (3.1 to 3.9) | 3.7 (3.3 to 4.5) |
+
+So `coast` is 1.05 times as fast. Malpasset's median is 12% slower, within ranges that overlap, and we have not found out whether that is real. Carlisle was not timed.
+
 ## Not built
 
 - One pass for moving, rain, judging and peaks. Each is the first to read some plane, so we fetched ahead instead.

@@ -119,8 +119,18 @@ With the first three and the succession in place, we took each change out by its
 So the ring ends the storm, and the succession shortens a recovery. The rest is within the noise of three seeds here, and shows only in the counts. While the job waits, the barrier's rarer questions take an inner seat from 1,016 messages a second to 115.
 With four crashes at 256 machines, the lighter suspicions took the live evictions of seeds 1 to 4 from three to one.
 
+### With real agents
+
+Both tests ran on a host of 32 cores that was busy with other work.
+
+| test | before | with the ring and the succession, at a load of about 300 | at the end, at a load of 500 to 1,000 |
+|---|---|---|---|
+| two pods of 64, whose second leader and spares carry 1,200 packets a second. That leader crashes | 1 to 4 evicted alive, in each of four runs | none in nine runs of ten | none in ten of ten. The next view came after 1.0 to 1.9 s, and once 4.1 s, with links that take 0.5 s to wake |
+| a forecast on 64 agents that share two cores. A member crashes | 14 and 16 evicted alive | at most one, in ten runs | at most two in 8 runs of 10. Others had a chain of five to seven |
+
 ## What is left
 
+- **Where processors are that scarce, one crash can still set off a chain.** From the names of the evicted, one leader after another is starved while all workers start again. The longer first limit could also apply to a view whose predecessor made no progress. We have not tried that.
 - **The goal of 300 messages a second is missed** for the root and the leaders. A save takes about ten rounds of orders and reports with all members, and a leader with eight children trades 60 to 100 bulletins a second.
 - A machine that crashes along with its partner, or before their link has woken, is missed only by its reports, after up to 1.3 s.
 - A host that stalls for a whole second cannot be told from a crash within a second.

@@ -178,3 +178,25 @@ def test_drawn_changes_leave_the_files_of_a_serial_run(folder, tool, tmp_path, s
     folder.start(with_tool(tool, body, draw.choice(list(STARTS))), save_every=6 + seed)
     expected = {path.name: path.read_text() for path in serial.iterdir()}
     assert crash_at_the_gate(folder, saved=6 + seed) == expected
+
+
+@pytest.mark.parametrize("edit", ["TOOL + ' count count'", "'printf 001 1<>count'"])
+def test_a_new_host_keeps_a_childs_edit_of_the_first_superstep(folder, tool, edit):  # noqa: F811
+    body = f"""
+        if job.rank == 3:
+            tool("w", "count", "000")
+        for step in job.supersteps(2):
+            if step.number == 1:
+                gate("go")
+            elif job.rank == 3:
+                subprocess.run({edit}, shell=True, check=True)
+    """
+    job = folder.start(with_tool(tool, body), save_every=1)
+    folder.await_gate("go")
+    job.wait_for(lambda now: now["saved"] == 1)
+    job.kill()
+    shutil.rmtree(*job.directory.glob(".polder-changes-*"))
+    (folder.path / "out/count").unlink()
+    folder.open("go")
+    folder.start(with_tool(tool, body), save_every=1)
+    assert folder.finish() == {"count": "001"}

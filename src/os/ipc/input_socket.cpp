@@ -169,6 +169,8 @@ void report_observing(bool now) {
 }
 
 void report_place(Place now) {
+  if (write_notice::own_page != nullptr && now != Place::kOutsideLoops)
+    write_notice::own_page->has_looped = 1;
   static void* const set = ::dlsym(RTLD_DEFAULT, "polder_is_at");
   if (set != nullptr) reinterpret_cast<void (*)(Place)>(set)(now);
 }

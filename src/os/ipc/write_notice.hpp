@@ -42,6 +42,7 @@ struct Page {
   std::uint32_t has_changed = 0;  // a file, in this stretch
   std::uint32_t has_shadows = 0;
   std::uint64_t has_observed = 0;  // afresh
+  std::uint64_t has_looped = 0;    // the first superstep shares its stretch with the code before it
 
   void show(const auto& position) {
     for (std::size_t level = 0; level < position.levels.size(); ++level) {

@@ -46,6 +46,7 @@ Nothing is restored until the replay comes to the name, and [a look cuts nothing
 - **A note on an unchanged file** made a shared log that Fortran appends to pass for an edited table, and a second crash doubled its lines.
 - **A pool of forked helpers** inherits the draft and never lets go, which failed the job. What a child appends there is now passed on at each boundary.
 - **A stream that a superstep had just opened** had no place in the save, so it kept the one that the way back had given it, and left a hole. The drill found that too.
+- **A child's edit in the first superstep** passed for one from before the loop, as the two share a stretch. After a move at the first save, the way back made the file anew and the edit was lost. Faults at random times found that. The worker's page now says that it has reached a loop.
 - We guessed that the rule would make the code shorter. It deleted about 330 lines and added about 1,150. The counting of whole openings stays for shared logs, and the refusal without notes stays for other ranks' frames and for old saves.
 
 ## Cost

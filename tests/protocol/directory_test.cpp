@@ -78,7 +78,10 @@ TEST_F(SeatedAsDealt, OneRoundTripBringsAllThatAMachineNeedsForItsSeat) {
   EXPECT_EQ(directory_.appointment(), Pod{2});
   for (const Pod pod : surroundings(Pod{2}, context_.settings.shape))
     EXPECT_TRUE(directory_.knows(pod));
-  EXPECT_THAT(listed_, testing::Each(testing::StartsWith(keys::kPods)));
+  // Its own pod, the two beside it, and its children in the tree. The plan has its parent.
+  EXPECT_THAT(listed_, testing::UnorderedElementsAreArray(
+                           {"pod/2/", "pod/1/", "pod/3/", "pod/17/", "pod/18/", "pod/19/",
+                            "pod/20/", "pod/21/", "pod/22/", "pod/23/", "pod/24/"}));
 }
 
 TEST_F(SeatedElsewhere, AMachineFindsItsPodInTheRoll) {

@@ -82,7 +82,7 @@ TEST_F(TwoRings, SaveAlthoughMostPositionsAreFiftyStepsOld) {
   }
   EXPECT_GE(notes_["save"], 16);
   for (const PodStatus& pod : pods_of(world_)) {
-    EXPECT_GT(index(pod.saved[kJobLevel].superstep), 1000);
+    EXPECT_GT(index(pod.saved[kJobLevel].superstep), 1080);
   }
   EXPECT_EQ(notes_["view"], 2);
 }

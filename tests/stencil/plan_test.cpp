@@ -141,8 +141,10 @@ TEST(Plan, TilesTheGridAndNamesEveryPartnerWhateverTeamsReport) {
   for (const Teams& teams :
        {fleet(1, 2), fleet(11, 3), fleet(3), fleet(19, 29), fleet(15), fleet(64)}) {
     Fleet planners(teams);
-    for (int leg = 0; leg < 10; ++leg) {
-      if (leg % 5 == 1) planners.take_census(wild, Need::kAlways);
+    for (int leg = 0; leg < 14; ++leg) {
+      if (leg % 3 == 0) {
+        ASSERT_TRUE(planners.take_census(wild, Need::kAlways));
+      }
       planners.expect_tiling();
       planners.take_legs(1, {kStride, kStride}, wild);
     }
@@ -290,7 +292,8 @@ TEST(Schedule, ExchangesAsRarelyAsTheProgramAsks) {
 TEST(Schedule, OpensALongAdvanceWithShortLegs) {
   const Course course = plan_schedule(kGrid, fleet(3), {.exchange_every = 500})
                             .course({9001, Opening::kByWorkAndSpeed});
-  EXPECT_GE(course.legs_of(1).size(), 4);
+  EXPECT_EQ(course.legs_of(0).size(), 4);
+  EXPECT_EQ(course.legs_of(1).size(), 6);
   for (const Leg& leg : course.legs_of(0)) EXPECT_EQ(leg.steps, 0);
   for (const Leg& leg : course.legs_of(1)) EXPECT_LE(leg.steps, 125);
 }

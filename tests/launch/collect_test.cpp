@@ -626,6 +626,21 @@ TEST_F(TwoHostsTest, AFileThatStayedOpenInAnEarlierRunIsNoRival) {
   EXPECT_EQ(read_file(here_ / "file"), "last");
 }
 
+TEST_F(TwoHostsTest, OnlyAWriteThatIsKnownToAppendMustKeepTheStart) {
+  write_on(there_, "first", 1);
+  write_on(there_, "second", 2);
+  EXPECT_THAT(collected(), ElementsAre("file"));
+
+  write(there_ / "file", "a row after a cut");
+  results::Batch batch;
+  batch.add(fs::canonical(there_ / "file"), {{job_.run, {}, {3}}});
+  batch.custody.opened.try_emplace(fs::canonical(there_ / "file"));
+  post_batch(manifest().inbox(), batch);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre(".polder-changed-1-file", "file"));
+  EXPECT_EQ(read_file(here_ / "file"), "second");
+}
+
 TEST_F(TwoHostsTest, ACopyOfAFolderIsOrderedByItsPlaces) {
   write_on(there_, "first", 1);
   fs::copy(there_, other_, fs::copy_options::recursive);

@@ -53,6 +53,10 @@ bool Custody::was_closed_last(const ListedFile& file) const {
   return closing != closed.end() && !has_later(opened, file, closing->second);
 }
 
+bool Custody::speaks_of(const ListedFile& file) const {
+  return has_later(opened, file, FileTime::min());
+}
+
 bool Custody::was_edited(const ListedFile& file) const { return has_later(edited, file, {}); }
 
 }  // namespace polder::results

@@ -28,13 +28,14 @@ struct ToolRuns {
 struct Custody {
   using Times = std::map<std::string, FileTime>;  // by real path
 
-  Times opened;
+  Times opened;  // zero if only its seal is new
   Times edited;  // opened for more than appends
   Times closed;  // when a seal found that the file had no writer
   ToolRuns tools;
 
   void add(const Custody& other);
   bool was_closed_last(const ListedFile& file) const;
+  bool speaks_of(const ListedFile& file) const;
   bool was_edited(const ListedFile& file) const;
 
   POLDER_FIELDS(opened, edited, closed, tools)

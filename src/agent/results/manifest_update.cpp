@@ -229,6 +229,7 @@ bool ManifestUpdate::may_only_grow(const ListedFile& file) const {
 // and a restart may cut a log.
 std::optional<bool> ManifestUpdate::has_kept_its_start(const ListedFile& file, const Entry* old,
                                                        const Notice* notice) {
+  if (notice && !heard_.custody.speaks_of(file)) return std::nullopt;  // it may be of any write
   if (!old || old->place.steps.empty() || old->digest == kUnknownBytes || !may_only_grow(file) ||
       !(notice || before_->logs.contains(file.name) || before_->cut.contains(file.name))) {
     return std::nullopt;
@@ -306,8 +307,7 @@ void ManifestUpdate::enter(const ListedFile& file) {
     entry.may_change_unstamped = true;  // it is being written, and is digested as it is sent
   }
 
-  const std::optional<bool> has_grown =
-      visit ? std::nullopt : has_kept_its_start(file, old, notice);
+  const std::optional<bool> has_grown = has_kept_its_start(file, visit ? nullptr : old, notice);
   if (known && (has_grown == false ||
                 (!notice && !visit && has_changed_unheard(file, *known, entry.digest)))) {
     known->place.is_open_ended = true;

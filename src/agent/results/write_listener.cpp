@@ -238,7 +238,9 @@ bool WriteListener::seal_for_a_worker() {
   });
   // Before the seal, so that it has the last bytes of each such file.
   for (const auto& [path, notice] : batch.notices) {
-    if (!collected_.empty() && lies_in(path, collected_) && ask_for_writer(path) == false)
+    if (collected_.empty()) break;
+    batch.custody.opened.try_emplace(path);
+    if (lies_in(path, collected_) && ask_for_writer(path) == false)
       batch.custody.closed[path] = asked;
   }
   if (instructions_.mode == Mode::kDeferred) {

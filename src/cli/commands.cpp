@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -16,6 +17,7 @@
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
+#include "os/files/line_sink.hpp"
 #include "os/net/address.hpp"
 
 namespace polder {
@@ -24,6 +26,14 @@ namespace {
 namespace fs = std::filesystem;
 
 void pause_briefly() { std::this_thread::sleep_for(std::chrono::milliseconds(50)); }
+
+// Through stdio, a kill would leave the reader of a pipe with the first 4,096 bytes of a line.
+void print_whole_lines(std::string_view lines) {
+  LineSink sink(STDOUT_FILENO, {}, LineSink::Divert::kIfUnread);
+  std::error_code error = sink.write(lines);
+  if (sink.is_diverted()) error = std::make_error_code(std::errc::broken_pipe);
+  if (error) throw std::system_error(error, "cannot write to standard output");
+}
 
 bool is_of_another_version(const fs::path& directory) {
   return has_report_of_another_version(directory) ||
@@ -117,14 +127,13 @@ std::optional<AgentReport> await_drain(MachineStatus machine) {
 
 int show_status(const fs::path& directory, bool as_json) {
   const JobStatus job = doubt_old_reports(require_job(directory));
-  fmt::print("{}", as_json ? to_text(status_json(job)) + '\n' : status_text(job));
+  print_whole_lines(as_json ? to_text(status_json(job)) + '\n' : status_text(job));
   return 0;
 }
 
 int follow_status(const fs::path& directory, bool as_json, std::chrono::duration<double> every) {
   while (true) {
     show_status(directory, as_json);
-    checked(std::fflush(stdout), "cannot write to standard output");
     std::this_thread::sleep_for(every);
   }
 }

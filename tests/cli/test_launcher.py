@@ -1,7 +1,9 @@
 """What `polder run --local` and the commands around it do, apart from the protocol."""
 
+import fcntl
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -10,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import has_exited, program, run, wait_until
+from local_cluster import PATIENCE_SECONDS, has_exited, program, run, wait_until
 
 
 def polder(command, job, *words):
@@ -242,3 +244,18 @@ def test_status_can_be_followed(start_job, dawdler):
         assert dawdler.finishes(job)
         assert next(state for state in states if state != "running") == "finished"
     assert follower.returncode == -signal.SIGPIPE
+
+
+def test_follower_that_is_killed_leaves_whole_lines(start_job, dawdler):
+    job = start_job("--shape 4x3 --local 12", *dawdler.command)
+    job.wait_for(whole(12))
+    reading, writing = os.pipe()
+    room = fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, select.PIPE_BUF)
+    command = program("polder"), "status", "--dir", job.directory, "--json", "--every", "0.05"
+    with open(reading, "rb") as pipe, subprocess.Popen(command, stdout=writing) as follower:
+        os.close(writing)
+        select.select([pipe], [], [], PATIENCE_SECONDS)
+        follower.kill()
+        lines = pipe.readlines()
+    assert all(json.loads(line)["machines"] for line in lines)
+    assert len(lines[0]) > room

@@ -115,6 +115,24 @@ def test_a_chunk_that_is_overwritten_in_place_is_taken(tmp_path, start_job):
     assert fallen_depth(tmp_path / "out") == pytest.approx(120 - taken / 1000, rel=1e-3)
 
 
+def test_a_store_must_stand_for_a_period_also_when_other_news_ends_one(tmp_path, start_job):
+    """A look reads the later feed first, so none sees the new store and misses the new file."""
+    path = scenario(tmp_path, "radar.nc", "time_step = 1")
+    store = '{rate = {file = "radar.zarr", live = true}}'
+    path.write_text(path.read_text().replace("true}}]", f"true}}}}, {store}]"))
+
+    def put_both(rate):
+        put(tmp_path / "radar.nc", rate)
+        put(tmp_path / "radar.zarr", rate)
+
+    put_both(3.6)
+    job = start_held(start_job, path, lambda: put_both(7.2))
+    wait_until(lambda: job.stderr.count("took the new") == 2, "both updates")
+    lines = re.findall(r"at (\S+) s, took the new (radar\.\w+)", job.stderr)
+    assert [name for _, name in lines] == ["radar.nc", "radar.zarr"]
+    assert float(lines[0][0]) < float(lines[1][0])
+
+
 def test_the_first_version_must_cover_the_run(tmp_path):
     arguments = program("polder-flood"), scenario(tmp_path, "radar.nc"), "--out", tmp_path / "out"
     assert "No such file" in run(*arguments).stderr

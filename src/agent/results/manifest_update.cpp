@@ -220,9 +220,11 @@ bool ManifestUpdate::has_changed_unheard(const ListedFile& file, const Entry& kn
          is_out_of_custody(file);
 }
 
+// A host's first update has heard all openings so far.
 bool ManifestUpdate::may_only_grow(const ListedFile& file) const {
-  return before_ && (!before_->open.contains(file.name) || before_->logs.contains(file.name)) &&
-         !heard_.custody.was_edited(file);
+  if (heard_.custody.was_edited(file)) return false;
+  if (!before_) return heard_.custody.speaks_of(file);
+  return !before_->open.contains(file.name) || before_->logs.contains(file.name);
 }
 
 // None unless the job has only appended since that entry. A rotation is heard too early to rely on,
@@ -230,7 +232,8 @@ bool ManifestUpdate::may_only_grow(const ListedFile& file) const {
 std::optional<bool> ManifestUpdate::has_kept_its_start(const ListedFile& file, const Entry* old,
                                                        const Notice* notice) {
   if (notice && !heard_.custody.speaks_of(file)) return std::nullopt;  // it may be of any write
-  if (!old || old->place.steps.empty() || old->digest == kUnknownBytes || !may_only_grow(file) ||
+  if (!before_ || !old || old->place.steps.empty() || old->digest == kUnknownBytes ||
+      !may_only_grow(file) ||
       !(notice || before_->logs.contains(file.name) || before_->cut.contains(file.name))) {
     return std::nullopt;
   }

@@ -74,6 +74,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Envoys: how a fleet reaches the control store](envoys.md)
 - [What a start costs the keepers](keepers-work.md)
 - [A storm of leaders, and the ring that ends it](storm-of-leaders.md)
+- [A barrier that follows the pods, and offices on hosts of their own](barrier-by-pods.md)
 - [The ring and the offices, on real machines](ring-on-real-machines.md)
 - [Losing keepers, and who can take their place](losing-keepers.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
@@ -95,6 +96,9 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Status is merged from the machines' own files](status-from-files.md)
 - [Output that is slow or fails](slow-readers.md)
 - [Trying faults on a user's program](drill-and-check.md)
+- [One stand-in for a block](one-stand-in-for-a-block.md)
+- [Racks and networks](racks-and-networks.md)
+- [Attaching to a run, and adding hosts](attaching-to-a-run.md)
 
 ## Stencils
 
@@ -109,6 +113,9 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [One graph of tasks for a machine's threads](stencil-task-graph.md)
 - [Links between distant cells, and grids that wrap](stencil-networks.md)
 - [Running ahead, on real machines](running-ahead-on-real-machines.md)
+- [Cuts from a census of the work](stencil-census.md)
+- [Deep banks, and a reach for each box](stencil-banks.md)
+- [Where the schedule, the ring and the launcher stand](after-the-new-schedule.md)
 
 ## The flood model
 
@@ -117,6 +124,9 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Frames during a forecast](flood-frames.md)
 - [What an input file means](flood-inputs.md)
 - [The flood kernel](flood-kernel.md)
+- [A faster step in open water](flood-open-water.md)
+- [A forecast in one advance](flood-schedule.md)
+- [A forecast's restart, and the size of its first save](flood-restart.md)
 - [The flood model on the stencil library](flood-on-the-stencil.md)
 - [Uneven columns of pods, planned once](flood-plan.md)
 - [A scenario is rehearsed before its grid is cut](flood-rehearsal.md)

@@ -16,6 +16,10 @@ Two more were found afterwards, and [are open](../docs/known-issues.md#wrong-ans
 
 Reading found a wrong answer in the new schedule: a review that ended its advance looked twice in quick succession at a live Zarr store, and took it for whole in the middle of a rewrite.
 
+A like case is suspected and open: the period that saw a new version is taken back, and another rewrite is under way at the next look.
+
+[Real machines](ring-on-real-machines.md) gained far less than the model had predicted. Find out what they wait for before anything else is built.
+
 ## Size
 
 The product grew from about 155,200 lines to about 162,500, where it should hardly grow. The file layer grew again, and its move under `src/files/` has not begun.

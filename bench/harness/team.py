@@ -129,6 +129,8 @@ class Team(abc.ABC):
         if self.run.build:
             libraries = [str(Path(self.run.build, "lib").resolve()), os.getenv("LD_LIBRARY_PATH")]
             own["LD_LIBRARY_PATH"] = ":".join(filter(None, libraries))
+        if "POLDER_TIMELINE" in own:
+            own["POLDER_TIMELINE"] = str(self.site.out.resolve())
         return {**os.environ, **own, "POLDER_BENCH_BADGE": self._badge}
 
     async def end_if_stalled(self) -> None:

@@ -13,6 +13,7 @@
 #include "agent/signals.hpp"
 #include "agent/watches/hung_disks.hpp"
 #include "model/codec.hpp"
+#include "model/timeline.hpp"
 #include "os/net/address.hpp"
 #include "os/net/stripes.hpp"
 #include "os/process/spawn.hpp"
@@ -172,6 +173,7 @@ std::vector<std::string> Driver::elders() const {
 std::optional<Ending> Driver::run() {
   asio::post(loop_, [this] { on_turn(); });
   set_time_slice(0, kTimeSlice);
+  timeline::open("agent");
   loop_.run();
   if (once_printed_ && output_.has_printed_all()) perform(effect::WriteRecord{*once_printed_});
   // A launcher takes a machine for lost if its reports stop.

@@ -4,6 +4,7 @@
 
 #include "model/frame.hpp"
 #include "model/operations.hpp"
+#include "model/timeline.hpp"
 #include "stencil/leg_runner.hpp"
 #include "stencil/reach_check.hpp"
 
@@ -51,6 +52,8 @@ CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams,
       networks_(grid, networks),
       storage_(grid, fields, networks_, teams.count() > 1, threads_),
       rest_map_(grid, storage_, threads_) {
+  timeline::open(fmt::format("rank{}", worker.rank()));
+  timeline::note("began");
   join(teams);
 }
 
@@ -111,6 +114,7 @@ void CellOwner::turn_back(const core::RawRules& rules, Index end) {
   sweeps_.drop_all();
   forget_rest();
   if (rules.undo) rules.undo(end);
+  timeline::note("turned_back");
 }
 
 void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& after) {

@@ -1,6 +1,7 @@
 #include "stencil/leg_runner.hpp"
 
 #include "model/operations.hpp"
+#include "model/timeline.hpp"
 #include "stencil/reach_check.hpp"
 #include "stencil/weighing.hpp"
 
@@ -58,12 +59,14 @@ void LegRunner::get_ready() {
   } else {
     owner_.rest_map_.forget();
   }
+  timeline::note("got_ready");
 }
 
 void LegRunner::run() {
   get_ready();
   for (std::size_t at = 0; at < stint_.legs.size(); ++at) {
     prepare_for(at);
+    timeline::note("prepared");
     take_leg(at);
   }
   finish_before(stint_.legs.back().end());
@@ -153,6 +156,7 @@ void LegRunner::take_leg(std::size_t number) {
     report_work(moving);
     post = write_post(prospects);
     owner_.boundary_copy_.clear();
+    timeline::note("weighed");
   }
 
   const auto [rim, core] = zones.rim_and_core(own.box, own.next);
@@ -162,6 +166,7 @@ void LegRunner::take_leg(std::size_t number) {
   if (has_peers() && !works_alone_) add(0, Part::kCore, core, done);
   finish_before(leg().first);
   if (!post) post = write_post(prospects);
+  note_leg();
   if (stint_.census != nullptr && number + 1 == stint_.legs.size())
     stint_.census->give(stint_.step, Account{report_, own.next});
   send(zones, exchange, *post);
@@ -173,6 +178,17 @@ void LegRunner::take_leg(std::size_t number) {
   running_ahead_.reset();
   add(0, Part::kGaps, zones.gaps(exchange.boxes(), own.next));
   end_leg();
+}
+
+void LegRunner::note_leg() const {
+  if (!timeline::is_open()) return;
+  const auto& [rank, box, next] = owner_.itinerary_.own;
+  const auto& [speed, lead, lasting] = report_.pace;
+  timeline::note("leg {} {} {} {} {} {} {} {} {:.0f} {:.2f} {:.0f} {:.0f}", leg().first,
+                 leg().steps, stint_.grid.reach, box.begin[1], box.end[1], box.begin[2], box.end[2],
+                 next.size() - overlap(box, next).size(), speed, lead, lasting,
+                 work_of(loads_of(stint_.grid, report_)));
+  timeline::note_cores();
 }
 
 FirstActiveSteps LegRunner::moving_cells() {
@@ -233,7 +249,9 @@ void LegRunner::send(const Zones& zones, Exchange& exchange, const Planners::Pos
   for (const Box3& cells : unstepped) owner_.storage_.mirror(cells, steps_ahead());
   const auto packed = owner_.packer_.pack(owner_.storage_, steps_ahead() + leg().steps,
                                           exchange.outgoing(), threads_);
+  timeline::note("packed");
   exchange.send(owner_.worker_, stint_.step, packed, post);
+  timeline::note("sent");
   time_.book(effort_.packing);
 }
 
@@ -251,17 +269,20 @@ void LegRunner::hold_next_box() {
     start_threads();
   }
   time_.book(moving_);
+  timeline::note("held");
 }
 
 void LegRunner::receive(const Exchange& exchange, std::vector<core::Packet> packets) {
   time_.book(effort_.waiting);
   owner_.load_constants();  // only now, as it can read no array between the halves of a boundary
   time_.book(moving_);
+  timeline::note("loaded");
   unpack(owner_.storage_, steps_ahead() + leg().steps, exchange.incoming(),
          exchange.open(std::move(packets), owner_.planners_), threads_);
   if (stint_.rules.rests)
     owner_.rest_map_.receive(stint_.rules, leg(), steps_ahead(), exchange.incoming());
   time_.book(effort_.packing);
+  timeline::note("unpacked");
 }
 
 void LegRunner::end_leg() {
@@ -294,6 +315,8 @@ void LegRunner::finish_before(Index step) {
   lap_->all_cells = passed - std::exchange(passed_before_lap_, passed) - repeated;
   lap_->busy = busy_time(effort_) - busy_time(before_lap_);
   lap_->idle = effort_.waiting - before_lap_.waiting;
+  timeline::note("lap {} {} {} {} {:.3f}", useful, repeated, lap_->all_cells, lap_->cells_ahead,
+                 lap_->cost);
   owner_.meter_.count(*std::exchange(lap_, std::nullopt));
   effort_.useful_cells += useful;
   effort_.repeated_cells += repeated;
@@ -318,8 +341,10 @@ void LegRunner::start_threads() {
 void LegRunner::wait_for(std::span<Task* const> sweeps) {
   if (sweeps.empty()) return;
   time_.book(effort_.planning);
+  timeline::note("planned");
   works_alone_ ? threads_.work_alone() : threads_.wait_for(sweeps);
   time_.book(effort_.stepping);
+  timeline::note("stepped");
 }
 
 void LegRunner::start_running_ahead(const Box3& next) {

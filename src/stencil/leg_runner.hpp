@@ -29,6 +29,7 @@ class LegRunner {
   void prepare_from(std::size_t pyramid);
 
   void take_leg(std::size_t number);
+  void note_leg() const;
   FirstActiveSteps moving_cells();
   void check_reach(const FirstActiveSteps& moving);
   void report_work(const FirstActiveSteps& moving);

@@ -5,6 +5,7 @@
 
 #include "model/errors.hpp"
 #include "model/operations.hpp"
+#include "model/timeline.hpp"
 #include "os/process/cores.hpp"
 #include "polder/field_holder.hpp"
 #include "stencil/cell_owner.hpp"
@@ -203,6 +204,7 @@ class Stencil : public core::Stencil,
   }
 
   Index advance(Index steps, const core::RawRules& rules, core::Site site) override {
+    timeline::note("outside {} {}", steps, rules.reach);
     check(steps, rules);
     take_inheritance();
     const std::byte history = worker_.get_state({}, history_).front();
@@ -220,6 +222,7 @@ class Stencil : public core::Stencil,
     const auto wider_rules =
         grid.is_periodic() ? std::optional(for_images(grid, rules)) : std::nullopt;
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
+      timeline::note("boundary {}", at.number);
       if (is_open && at.number == 0) worker_.fence_fields(at.step);
       const bool is_review = course.is_review(at.number);
       if (!is_review) count_in_pod(site);
@@ -249,6 +252,7 @@ class Stencil : public core::Stencil,
         worker_.fence_fields(at.step);
       return goes_on;
     });
+    timeline::note("boundary");
     may_be_ahead_ = false;
     worker_.set_advancing(nullptr);
     // On another number of machines it might have had a superstep.
@@ -262,6 +266,7 @@ class Stencil : public core::Stencil,
     if (owner()) owner()->lay_out();
     spare_->bytes.clear();
     for (const Bytes part : save()) spare_->bytes += chars_in(part);
+    timeline::note("kept");
   }
 
   void revert(core::StepId step) override {
@@ -277,6 +282,7 @@ class Stencil : public core::Stencil,
   }
 
   std::vector<Bytes> save() override {
+    timeline::note("before_saving");
     take_inheritance();
     SavedHeader header{holders_,
                        regrouping_,
@@ -289,6 +295,7 @@ class Stencil : public core::Stencil,
     auto parts = header.plans ? owner_->pack_cells(packer_) : std::vector<Bytes>{};
     saved_header_ = encode_header(header);
     parts.insert(parts.begin(), bytes_in(saved_header_));
+    timeline::note("saved");
     return parts;
   }
 
@@ -456,6 +463,7 @@ class Stencil : public core::Stencil,
     take_legs(stint);
     if (owner_ && stint.rules.settle) stint.rules.settle(at);
     if (owner_ && stint.rules.settle_before) stint.rules.settle_before(at, stint.legs.back().end());
+    timeline::note("settled");
     if (!holders().is_captain(worker_.rank())) owner_.reset();
   }
 
@@ -489,10 +497,12 @@ class Stencil : public core::Stencil,
   bool review(core::Iteration at, const CellOwner::Stint& stint) {
     const Index end = stint.legs.front().first;
     if (stint.rules.survey) with_cells_shown([&] { stint.rules.survey(at, end); });
+    timeline::note("surveyed");
     owner() ? owner()->wait_for_review(stint) : pass_last(stint);
     const auto accounts = stint.census ? census_.take(at.step) : std::vector<Account>();
     bool goes_on = false;
     with_cells_shown([&] { goes_on = stint.rules.review(at, end); });
+    timeline::note("reviewed {}", goes_on);
     if (!goes_on && owner()) owner()->turn_back(stint.rules, end);
     if (goes_on && stint.census) follow(accounts, stint, Need::kIfItPays);
     return goes_on;
@@ -520,6 +530,7 @@ class Stencil : public core::Stencil,
     calendar_.count_census();
     if (!owner()) return;
     const std::optional<Recut> recut = recut_by(grid_, holders(), accounts, need);
+    timeline::note("census {}", recut.has_value());
     if (!recut) return;
     owner()->turn_back(stint.rules, stint.legs.back().end());
     owner()->follow(*recut, holders());

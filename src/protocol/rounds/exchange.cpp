@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/errors.hpp"
+#include "model/timeline.hpp"
 
 namespace polder {
 namespace {
@@ -129,6 +130,10 @@ void Exchange::seal_round() {
   if (!entry) return;
   sent_ = sent_ + 1;
   parts_.clear();
+  if (level_ == kJobLevel) {
+    timeline::note("sealed {} {} {} {} {} {}", index(sent_), index(seat_), index(ranks_.first),
+                   entry->sources ? "closed" : "open", entry->batches.size(), entry->bytes);
+  }
   const std::uint64_t published =
       publication_store_.publish(seat_, level_, sent_, std::move(publication));
   if (!in_pod_) entry->bytes += published;
@@ -241,6 +246,8 @@ void Exchange::answer(const Contact& sender, const RoundMessage& question, const
 
 void Exchange::accept(Seat from, Round round, Batch batch) {
   if (round <= std::max(delivered_, floor_)) return;
+  if (level_ == kJobLevel)
+    timeline::note("got {} {} {} {}", index(round), index(seat_), index(from), size_of(batch));
   inbox_.add(from, round, std::move(batch), round <= sent_ + 1);
   // While batches keep coming, the rest are probably behind them.
   if (!in_pod_ && round == sent_ && !is_replaying()) asking_.hold_until(context_.now + kPatience);
@@ -328,6 +335,7 @@ void Exchange::deliver(const LogEntry& entry) {
     context_.emit(effect::TellWorker{rank, std::move(delivery)});
   }
   if (open) charge_bookkeeping(sent_, barrier_.total(sent_)->tally);
+  if (level_ == kJobLevel) timeline::note("delivered {} {}", index(sent_), index(seat_));
   delivered_ = sent_;
   late_at_.reset();
   if (const auto bytes = static_cast<std::int64_t>(std::exchange(withheld_bytes_, 0)))

@@ -8,6 +8,7 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "model/timeline.hpp"
 #include "worker/loops/stretches.hpp"
 #include "worker/rounds/unpack.hpp"
 #include "worker/saves/control_spaces.hpp"
@@ -371,6 +372,7 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
 
   publish(part, cargo.frozen);
   packer_.plan(traffic, cargo);
+  timeline::note("sends {} {}", index(level), index(control_.position[level].sent));
   in_flight.own_parcel = carrier_.send(std::move(part), doing, packer_);
 }
 
@@ -409,7 +411,9 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   Progress& progress = control_.position[level];
   InFlight& in_flight = in_flight_[index(level)];
   std::vector<OpenParcel>& parcels = received_.parcels;
+  timeline::note("waits {} {}", index(level), index(progress.sent));
   carrier_.receive(level, progress.sent, doing, received_);
+  timeline::note("received {} {}", index(level), index(progress.sent));
   const Blob own = std::exchange(in_flight.own_parcel, {});
   if (!own.empty()) parcels.push_back({agent_.rank(), BlobReader(own)});
   std::ranges::sort(parcels, {}, &OpenParcel::from);

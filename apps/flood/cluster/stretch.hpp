@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/pending_refusal.hpp"
 #include "cluster/recorder.hpp"
 #include "cluster/step_notes.hpp"
 #include "core/model.hpp"
@@ -49,6 +50,7 @@ class Stretch {
   std::map<Index, Model::Terms> prepared_;  // by step, until it is settled
 
   bool has_advanced_ = false;
+  std::optional<PendingRefusal> refusal_;  // of this stretch
   StepNotes<Survey> surveys_;
   StepNotes<Soundings> soundings_;
 };

@@ -34,6 +34,17 @@ The checks of inputs and `--collect` do not use these questions yet, and treat s
 A counter that was there before the job still came out as 14 in place of 7, if the crash came before any save had listed it. So it did with no tool at all: the notes had only its size.
 The agent now copies such a file to the notes before its first edit in place, and a restart takes the copy for the saved version. To copy at the opening would have copied every input that Fortran opens, so it waits for the first overwrite. Only a trapped tool's opening counts as one.
 
+## A wrapper that replaces `LD_PRELOAD`
+
+`env LD_PRELOAD=other ./model` left the worker itself unheard, so a replay doubled a log's rows with status 0.
+
+| option | verdict |
+|---|---|
+| the worker executes itself again with the library | By the time it makes its `Job`, `main` may have read standard input or appended to a file. Not built. |
+| trap its calls, like a tool's | Writes through descriptors stay unheard, and all pods would go back for them. Not built. |
+| **the wrapper's own copy of the library puts itself back at the `exec`** | Chosen. It does so for whatever inherits the channel's variable, which a worker removes when it joins, so the worker's tools are treated as before. |
+| refuse | Kept for what the library cannot see: a static wrapper, `system()`, a set-user-ID program. |
+
 ## Costs
 
 Such a tool waits for the agent at each call that names a file outside the system's folders. Its descendants gain no privileges, so `sudo` fails under it. If it outlives its agent, those calls fail with `ENOSYS`.

@@ -1,5 +1,7 @@
 #include "worker/process_worker.hpp"
 
+#include <dlfcn.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -26,9 +28,22 @@ void warn_if_one_of_many() {
   }
 }
 
+// The library puts itself back after most wrappers: see os/preload/environment.hpp. A static
+// program, which finds no symbol at all, cannot have it.
+void require_being_heard() {
+  const bool lacks_library = ::dlsym(RTLD_DEFAULT, input_socket::kRedirectsSymbol) == nullptr &&
+                             ::dlsym(RTLD_DEFAULT, "getenv") != nullptr;
+  if (!lacks_library && std::getenv(input_socket::kSocketVariable) != nullptr) return;
+  throw UsageError(
+      "the agent cannot see this worker's files, so a crash could leave them wrong: a wrapper must "
+      "add to LD_PRELOAD, as in LD_PRELOAD=other.so:$LD_PRELOAD, and keep the POLDER_ variables. "
+      "The program must not be set-user-ID or have capabilities");
+}
+
 // A base class, so that the port outlives the worker.
 struct Connection {
   Connection() : port(connect_to_agent()) {
+    if (port) require_being_heard();
     input_socket::report_start();
     if (port) {
       write_notice::map_own_page();

@@ -173,7 +173,7 @@ def test_check_compares_result_files(tmp_path):
 
     name_last_epoch(tmp_path, 3)
     # It is not heard, so it is repeated.
-    appender = f'LD_PRELOAD= sh -c "echo started >> {out}"; exec "$0" "$1"'
+    appender = f'env -u POLDER_CHANNEL LD_PRELOAD= sh -c "echo started >> {out}"; exec "$0" "$1"'
     in_one_pod = [4 if word == "2x2" else word for word in check]
     result = run(*in_one_pod, "sh", "-c", appender, program("mixer"), tmp_path)
     assert result.status == 1 and f"{out} has other bytes" in result.stdout

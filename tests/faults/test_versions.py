@@ -171,11 +171,11 @@ def test_an_installed_module_that_is_upgraded_is_refused(model):
     model.expect_refusal("physics.py")
 
 
-def test_a_worker_that_cannot_be_given_copies_is_refused(model):
+def test_a_worker_whose_wrapper_drops_the_library_is_given_copies(model):
     model.start("rate = lambda: 1", wrapper=["env", "LD_PRELOAD="])
     model.write("model.py", (model.folder / "model.py").read_text().replace(": 1", ": 2"))
     model.lose_a_machine()
-    model.expect_refusal("model.py")
+    model.expect_first_version()
 
 
 @pytest.mark.parametrize("form", ["bytecode", "unchecked bytecode", "zip"])

@@ -65,3 +65,8 @@ def test_a_stop_ends_the_loops_of_pods(start_job, corners):
 
 def test_a_pop_leaves_the_area_that_is_pushed_after_it(tmp_path):
     assert run(build(tmp_path, "polder-bspcc", "regrown.c")).stdout == "7\n"
+
+
+def test_a_wrapper_may_replace_the_preloaded_libraries(start_job, corners):
+    result = start_job(THREE, "env", "LD_PRELOAD=libm.so.6", corners, "sends_and_sleeps").finish()
+    assert (result.status, result.stdout) == (0, "7\n"), result.stderr

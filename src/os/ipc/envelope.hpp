@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "model/frame.hpp"
+#include "os/ipc/channel_variable.hpp"
 #include "os/ipc/shared_memory.hpp"
 
 namespace polder {
 
 // What a worker inherits. The numbers are clear of those that a wrapping shell script would use.
-inline constexpr const char* kChannelVariable = "POLDER_CHANNEL";
 inline constexpr std::string_view kChannelVersion = "8";
 inline constexpr int kArenaFd = 100;
 // One socket for each direction: on a shared one, the agent's read would wake the waiting worker.

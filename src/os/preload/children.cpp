@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "os/ipc/write_notice.hpp"
+#include "os/preload/environment.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/trapped_calls.hpp"
@@ -22,6 +23,8 @@
 namespace {
 
 using polder::preload::refuses_child;
+using polder::preload::value_in;
+using polder::preload::with_library_for_worker;
 
 // The child of a fork may not call dlsym().
 const auto next_execvpe = POLDER_NEXT(execvpe);
@@ -31,13 +34,6 @@ bool refuses_program() {
   polder::input_socket::Path unused;
   polder::input_socket::ask(polder::input_socket::Act::kSetAttribute, AT_FDCWD, "/", {O_WRONLY},
                             unused);
-  return false;
-}
-
-bool has_variable(char* const* environment, std::string_view start) {
-  for (; environment != nullptr && *environment != nullptr; ++environment) {
-    if (std::string_view(*environment).starts_with(start)) return true;
-  }
   return false;
 }
 
@@ -70,13 +66,10 @@ Linking linking_of(const char* program, bool may_be_script = true) {
   return has_no_loader ? Linking::kStatic : Linking::kDynamic;
 }
 
-// The agent gives its library as a path in /proc. Whoever empties the list asks not to be heard.
+// Whoever empties the list asks not to be heard.
 bool has_replaced_library(char* const* environment) {
-  for (; environment != nullptr && *environment != nullptr; ++environment) {
-    if (std::string_view(*environment).starts_with("LD_PRELOAD="))
-      return std::strchr(*environment, '=')[1] != '\0' && !std::strstr(*environment, "/proc/");
-  }
-  return false;
+  const char* const list = value_in(environment, "LD_PRELOAD");
+  return list != nullptr && *list != '\0' && !std::strstr(list, "/proc/");
 }
 
 void trap_calls_of(const char* path) {
@@ -87,9 +80,10 @@ void trap_calls_of(const char* path) {
 // its calls trapped. Python runs `ldconfig`, which is static, merely to find a library.
 bool tell_of_program(const char* path, char* const* environment, bool is_tool = true) {
   using namespace polder::input_socket;
-  const bool is_heard =
-      has_variable(environment, kSocketVariable) && has_variable(environment, "LD_PRELOAD=") &&
-      !(is_tool && has_replaced_library(environment)) && linking_of(path) == Linking::kDynamic;
+  const bool is_heard = value_in(environment, kSocketVariable) != nullptr &&
+                        value_in(environment, "LD_PRELOAD") != nullptr &&
+                        !(is_tool && has_replaced_library(environment)) &&
+                        linking_of(path) == Linking::kDynamic;
   if (is_heard || std::string_view(path).ends_with("/ldconfig")) return false;
   Path answer;
   const bool wants_trap = ask(Act::kRunUnheard, AT_FDCWD, "/", answer) == answer.data();
@@ -111,18 +105,20 @@ const char* path_of(const char* name, polder::input_socket::Path& path) {
   }
 }
 
-void prepare_exec(const char* path, char* const* environment) {
+int exec_program(const char* path, char* const* given, const auto& exec) {
   if (refuses_program()) ::_exit(0);
   // A wrapper that becomes the worker starts no tool. The socket's name has the agent's number.
   const char* const agent = std::getenv(polder::input_socket::kSocketVariable);
   const char* const dash = agent != nullptr ? std::strchr(agent, '-') : nullptr;
   const bool is_tool = dash == nullptr || std::strtol(dash + 1, nullptr, 16) != ::getppid();
-  if (tell_of_program(path, environment, is_tool) && is_tool) trap_calls_of(path);
+  return with_library_for_worker(given, [&](char* const* environment) {
+    if (tell_of_program(path, environment, is_tool) && is_tool) trap_calls_of(path);
+    return static_cast<int>(exec(environment));
+  });
 }
 
 // A trap cannot be undone, so a thread is spent on it.
-int spawn_program(const char* path, char* const* environment, const auto& spawn) {
-  if (!tell_of_program(path, environment)) return spawn();
+int spawn_trapped(const char* path, const auto& spawn) {
   int result = 0;
   auto work = [&] {
     trap_calls_of(path);
@@ -136,6 +132,13 @@ int spawn_program(const char* path, char* const* environment, const auto& spawn)
   if (const int error = ::pthread_create(&thread, nullptr, run, &work); error != 0) return error;
   ::pthread_join(thread, nullptr);
   return result;
+}
+
+int spawn_program(const char* path, char* const* given, const auto& spawn) {
+  return with_library_for_worker(given, [&](char* const* environment) {
+    if (!tell_of_program(path, environment)) return spawn(environment);
+    return spawn_trapped(path, [&] { return spawn(environment); });
+  });
 }
 
 constexpr const char* kIdleProgram = "/bin/true";
@@ -177,8 +180,8 @@ FILE* popen(const char* command, const char* mode) {
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
-  return spawn_program(path, environment, [&] {
-    return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, environment);
+  return spawn_program(path, environment, [&](char* const* variables) {
+    return POLDER_NEXT(posix_spawn)(child, path, actions, attributes, words, variables);
   });
 }
 
@@ -187,23 +190,25 @@ int posix_spawnp(pid_t* child, const char* name, const posix_spawn_file_actions_
                  char* const* environment) {
   if (refuses_program()) return spawn_idle(child, environment);
   polder::input_socket::Path path;
-  return spawn_program(path_of(name, path), environment, [&] {
-    return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, environment);
+  return spawn_program(path_of(name, path), environment, [&](char* const* variables) {
+    return POLDER_NEXT(posix_spawnp)(child, name, actions, attributes, words, variables);
   });
 }
 
 // Not through POLDER_NEXT: the child of a fork may not call dlsym().
 int execve(const char* path, char* const* words, char* const* environment) noexcept {
-  prepare_exec(path, environment);
-  return static_cast<int>(::syscall(SYS_execve, path, words, environment));
+  return exec_program(path, environment, [&](char* const* variables) {
+    return ::syscall(SYS_execve, path, words, variables);
+  });
 }
 
 int execv(const char* path, char* const* words) noexcept { return execve(path, words, environ); }
 
 int execveat(int folder, const char* path, char* const* words, char* const* environment,
              int flags) noexcept {
-  prepare_exec(path, environment);
-  return static_cast<int>(::syscall(SYS_execveat, folder, path, words, environment, flags));
+  return exec_program(path, environment, [&](char* const* variables) {
+    return ::syscall(SYS_execveat, folder, path, words, variables, flags);
+  });
 }
 
 int fexecve(int file, char* const* words, char* const* environment) noexcept {
@@ -212,8 +217,8 @@ int fexecve(int file, char* const* words, char* const* environment) noexcept {
 
 int execvpe(const char* name, char* const* words, char* const* environment) noexcept {
   polder::input_socket::Path path;
-  prepare_exec(path_of(name, path), environment);
-  return next_execvpe(name, words, environment);
+  return exec_program(path_of(name, path), environment,
+                      [&](char* const* variables) { return next_execvpe(name, words, variables); });
 }
 
 int execvp(const char* name, char* const* words) noexcept { return execvpe(name, words, environ); }

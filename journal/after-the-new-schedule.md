@@ -16,7 +16,7 @@ Two more were found afterwards, and [are open](../docs/known-issues.md#wrong-ans
 
 Reading found a wrong answer in the new schedule: a review that ended its advance looked twice in quick succession at a live Zarr store, and took it for whole in the middle of a rewrite.
 
-A like case is suspected and open: the period that saw a new version is taken back, and another rewrite is under way at the next look.
+A like case, after a period that was taken back, [proved real and is mended](live-stores.md).
 
 [Real machines](ring-on-real-machines.md) gained far less than the model had predicted. Find out what they wait for before anything else is built.
 

@@ -184,7 +184,7 @@ class Forecast {
     const auto survey_at = [&](const polder::Step& step, Index end) {
       const Clock then = clock_after(step, before, end);
       if (way.frames.contains(end)) frames_->hold_in_passing(step, then.time());
-      if (then.ends_period(problem_)) survey(step, then, true);
+      if (then.ends_period(problem_)) survey(step, then);
     };
     const auto review_at = [&](const polder::Step& step, Index end) {
       const Clock then = clock_after(step, before, end);
@@ -203,9 +203,9 @@ class Forecast {
   }
 
   // It commits to nothing.
-  void survey(const polder::Step& step, const Clock& clock, bool is_in_passing = false) {
+  void survey(const polder::Step& step, const Clock& clock) {
     pool_.add(step, step.get(found_here_));
-    if (meetings_) meetings_->look(step, clock.time(), is_in_passing);
+    if (meetings_) meetings_->look(step, clock.time());
     if (deadline_) deadline_->look(step);
   }
 

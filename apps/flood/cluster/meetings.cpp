@@ -57,22 +57,19 @@ void Meetings::begin() {
   if (bulletins_) show_tables(Clock(problem));
 }
 
-void Meetings::look(const Step& step, double now, bool is_in_passing) {
+void Meetings::look(const Step& step, double now) {
   std::vector<FeedRow> rows;
   Due due;
   has_looked_ = false;
   if (step.rank() == kEditor) {
     std::vector<std::string> refusals;
-    const auto seen = std::exchange(seen_in_passing_, std::nullopt);
     rows = step.observe([&] {
       has_looked_ = true;
-      if (seen && seen->first == now) return seen->second;
       const Updates::News news = next_news(now);
       refusals = news.refusals;
       // Nothing is observed then, so the next machine looks for itself.
       if (news.rows.empty() && updates_.taken().empty() && !refusals.empty())
         step.refuse(refusals.front());
-      if (is_in_passing) seen_in_passing_.emplace(now, news.rows);
       return news.rows;
     });
     if (rows.empty() && updates_.taken().empty()) step.refuse("a live file was refused. Run again");

@@ -28,9 +28,7 @@ class Meetings {
   bool catch_up(const polder::Scope& scope) { return updates_.catch_up(scope.get(taken_)); }
 
   // In a superstep of the job. It commits to nothing, so the period may yet be taken back.
-  // A review that ends its advance is held again at once, and then gets the same news: a Zarr store
-  // that is half rewritten would stand for two looks so close together.
-  void look(const polder::Step& step, double now, bool is_in_passing = false);
+  void look(const polder::Step& step, double now);
 
   // After that superstep, if the period stands. Returns whether the problem has changed.
   bool take_news(const polder::Step& outer);
@@ -81,7 +79,6 @@ class Meetings {
 
   // On the editor. None of these is saved.
   std::optional<std::vector<FeedRow>> shown_;  // of feeds, when this process first looked
-  std::optional<std::pair<double, std::vector<FeedRow>>> seen_in_passing_;  // by the last look
   Pace tables_pace_{std::chrono::seconds(1), 0.01};
   Pace rasters_pace_;
   bool has_looked_ = false;  // rather than been handed the last look back, as in a replay

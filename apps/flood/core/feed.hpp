@@ -18,7 +18,8 @@ struct Feed {
   std::string name;
 
   // What the file says now, in the user's units, to a run that has come to the time `now` and
-  // ends at `duration`. Throws InputError.
+  // ends at `duration`. No rows if it cannot tell yet, which is never so at the start. Throws
+  // InputError.
   std::function<Series(double now, double duration)> read;
 
   // The model's value is the user's divided by `per_unit`, less `datum`.

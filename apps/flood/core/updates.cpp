@@ -88,6 +88,7 @@ Updates::Updates(Problem problem)
 // The feed's rows in force, with those of its file put in.
 Series Updates::offer_of(std::size_t feed, double now, double duration) const {
   const Series offer = problem_.feeds[feed].read(now, duration);
+  if (offer.times.empty()) return in_force_[feed];
   if (feed == kDurationFeed && offer.values[0] < duration && offer.values[0] <= now)
     throw InputError(fmt::format("the run is already past {:.12g} s", offer.values[0]));
   Series series = in_force_[feed];
@@ -171,7 +172,7 @@ std::map<std::size_t, Series> Updates::offers_of(std::span<const std::size_t> fe
   const auto read_all = [&] {
     std::map<std::size_t, Series> offers;
     std::optional<std::string> refusal;
-    // Each must see every look, to count a folder's versions as the others do.
+    // Each must see every look, to date a folder's versions as the others do.
     for (const std::size_t feed : feeds) {
       try {
         offers[feed] = offer_of(feed, now, duration);

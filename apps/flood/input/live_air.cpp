@@ -37,13 +37,13 @@ class LiveAir : public std::enable_shared_from_this<LiveAir> {
  public:
   LiveAir(AirFile file, const Quantity& quantity, Terrain terrain, double start_time)
       : file_(std::move(file)),
-        live_(file_.raster),
+        live_(file_.raster, start_time),
         quantity_(quantity),
         terrain_(std::move(terrain)),
         start_time_(start_time) {}
 
-  Series read(double /*now*/, double duration) {
-    return live_.read(duration, [&](double version) {
+  Series read(double now, double duration) {
+    return live_.read(now, duration, [&](double version) {
       check_air_grids(open(version), terrain_.grid(), -HUGE_VAL, HUGE_VAL);
     });
   }

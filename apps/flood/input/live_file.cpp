@@ -7,6 +7,7 @@
 #include <fstream>
 #include <polder/input.hpp>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "core/results.hpp"
@@ -61,17 +62,30 @@ std::uint64_t seal(const fs::path& copy) {
 
 }  // namespace
 
-LiveFile::LiveFile(RasterFile file)
-    : file_(std::move(file)), path_((fs::path(file_.path) / "").parent_path()) {}
+LiveFile::LiveFile(RasterFile file, double start_time, std::chrono::milliseconds least_standing)
+    : file_(std::move(file)),
+      path_((fs::path(file_.path) / "").parent_path()),
+      start_time_(start_time),
+      least_standing_(least_standing) {}
 
-Series LiveFile::read(double duration, const std::function<void(double version)>& check) try {
-  const Stamp stamp = stamp_of(path_);
-  // Nothing in a folder tells that it is half rewritten, so it must stand for two looks.
-  const bool stands = std::exchange(seen_, stamp) == stamp || stamp_.empty() || stamp.size() == 1;
-  if (stands && stamp != stamp_) {
+// Nothing in a folder tells that it is half rewritten. So it must stand for a period of the run,
+// where there is one before, and for the least time, however often it is read meanwhile. A change
+// during the wait shows in copy().
+bool LiveFile::has_stood(const Stamp& stamp, double now) {
+  if (stamp.size() == 1) return true;
+  if (stamp != first_.stamp) first_ = {stamp, now, std::chrono::steady_clock::now()};
+  if (now == first_.look && now != start_time_) return false;
+  std::this_thread::sleep_until(first_.when + least_standing_);
+  return true;
+}
+
+Series LiveFile::read(double now, double duration,
+                      const std::function<void(double version)>& check) try {
+  if (const Stamp stamp = stamp_of(path_); stamp != stamp_ && has_stood(stamp, now)) {
     newest_ = copy(stamp);
     stamp_ = stamp;
   }
+  if (stamp_.empty()) return {};
   if (const std::pair asked(newest_, duration); asked != checked_) {
     checked_ = asked;
     refusal_.reset();

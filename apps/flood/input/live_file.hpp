@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 
@@ -17,10 +18,11 @@ class LiveFile {
   // Each file's size, and when it last changed, which a copy cannot set back.
   using Stamp = std::map<std::filesystem::path, std::array<std::int64_t, 3>>;
 
-  explicit LiveFile(RasterFile file);
+  explicit LiveFile(RasterFile file, double start_time = 0,
+                    std::chrono::milliseconds least_standing = std::chrono::seconds(1));
 
-  // What the feed says now. `check` is asked once for each version and duration.
-  Series read(double duration, const std::function<void(double version)>& check);
+  // As Feed::read. `check` is asked once for each version and duration.
+  Series read(double now, double duration, const std::function<void(double version)>& check);
 
   RasterFile copy_of(double version) const;
   std::filesystem::path folder() const { return std::filesystem::path(path_).concat(".versions"); }
@@ -32,15 +34,23 @@ class LiveFile {
   static void agree_on(const RasterFile& copy, const Fingerprint& reading);
 
  private:
+  struct Sighting {
+    Stamp stamp;
+    double look = 0;  // the run's time
+    std::chrono::steady_clock::time_point when;
+  };
+
+  bool has_stood(const Stamp& stamp, double now);
   std::filesystem::path path_of(double version) const;
   double copy(const Stamp& stamp) const;
 
   RasterFile file_;
   std::filesystem::path path_;
+  double start_time_;
+  std::chrono::milliseconds least_standing_;
 
-  // Of the last look.
-  Stamp seen_;
-  Stamp stamp_;  // of the newest version
+  Sighting first_;  // of what the last read saw
+  Stamp stamp_;     // of the newest version
   double newest_ = -1;
   std::pair<double, double> checked_;
   std::optional<std::string> refusal_;

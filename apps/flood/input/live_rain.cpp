@@ -50,14 +50,15 @@ class LiveRain : public std::enable_shared_from_this<LiveRain> {
  public:
   LiveRain(RainFile file, Terrain terrain, const Window& cells, double start_time)
       : file_(std::move(file)),
-        live_(file_.raster),
+        live_(file_.raster, start_time),
         terrain_(std::move(terrain)),
         cells_(cells),
         start_time_(start_time) {}
 
-  Series read(double /*now*/, double duration) {
-    return live_.read(
-        duration, [&](double version) { check_wide_rain_grid(open(version, duration), cells_); });
+  Series read(double now, double duration) {
+    return live_.read(now, duration, [&](double version) {
+      check_wide_rain_grid(open(version, duration), cells_);
+    });
   }
 
   std::vector<RainGrid> grids(std::span<const double> versions, double duration) {

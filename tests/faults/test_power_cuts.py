@@ -11,6 +11,8 @@ from faults.mixer import Mixer
 from local_cluster import program, run
 
 MACHINES = 6
+CUTS = 4
+REFUSED = 2
 OPTIONS = f"--shape 2x3 --local {MACHINES}"
 
 
@@ -51,7 +53,7 @@ def blackouts(mount_disks, start_job, tmp_path):
 def test_a_job_save_survives_power_cuts(blackouts):
     mixer, start, cut_power = blackouts
     saved, printed = 0, ""
-    for _ in range(4):
+    for _ in range(CUTS):
         job = start()
         status = wait_until_whole(job, saved=saved + 9)
         assert (status["resumed_from"] or 0) >= saved
@@ -80,11 +82,24 @@ def test_lines_in_a_file_survive_a_power_cut(mount_disks, start_job, tmp_path, m
 
 
 def test_these_cuts_would_show_a_missing_sync(blackouts):
+    """Without syncs, the cuts that a job save survives above lose one.
+
+    Others may commit a disk's journal at any moment, as etcd does. The disk then keeps an older
+    save, or a file's name without its bytes. So only the loss is certain, and not its form.
+    """
     _, start, cut_power = blackouts
-    job = start(prefix=["eatmydata"])
-    wait_until_whole(job, saved=9)
-    cut_power(job)
-    assert not wait_until_whole(start(), saved=9)["resumed_from"]
+    saved = 0
+    for _ in range(CUTS + 1):
+        job = start(prefix=["eatmydata"])
+        try:
+            status = wait_until_whole(job, saved=saved + 9)
+        except AssertionError:
+            assert saved and job.launcher.poll() == REFUSED, job.stderr
+            return
+        if (status["resumed_from"] or 0) < saved:
+            return
+        saved = cut_power(job)
+    pytest.fail("every save has survived without a sync")
 
 
 def test_results_are_durable_once_the_job_has_finished(mount_disks, start_job, tmp_path):

@@ -11,7 +11,6 @@ Two more were found afterwards, and [are open](../docs/known-issues.md#wrong-ans
 
 | what | the likely mend |
 |---|---|
-| A job that is killed before its first disk record begins anew, and doubles its rows. One test of power cuts now waits for those records, and so no longer meets this | Hold a worker's first change of a file until a record is synced |
 | A wrapper that replaces `LD_PRELOAD` leaves a worker unheard. It was seen once, and the cause is inferred | A dynamically linked worker that lacks the library refuses to start |
 
 Reading found a wrong answer in the new schedule: a review that ended its advance looked twice in quick succession at a live Zarr store, and took it for whole in the middle of a rewrite.

@@ -1,6 +1,7 @@
 """Bytes beyond a log's last note are a stranger's only if no note can have been lost."""
 
 import os
+import time
 
 import pytest
 
@@ -18,6 +19,38 @@ BODY = """
 """
 ALONE = BODY % {3}
 ROWS = [f"{step}-3" for step in range(10)]
+
+
+@pytest.fixture
+def hold_syncs(tmp_path, monkeypatch):
+    """Of the files with that in their path, while a file `held` is beside them."""
+    preload = f"{program('libheld_syncs.so')} {SANITIZER or ''}"
+    monkeypatch.setitem(PYTHON_ENV, "LD_PRELOAD", preload)
+
+    def hold(part, folders):
+        monkeypatch.setenv("HELD_SYNCS_OF", part)
+        monkeypatch.setenv("HELD_SYNCS_WHILE", "held")
+        markers = [tmp_path / "job" / name / "held" for name in folders]
+        for marker in markers:
+            marker.parent.mkdir(parents=True, exist_ok=True)
+            (marker.parent / ".polder").touch()
+            marker.touch()
+        return lambda: [marker.unlink() for marker in markers]
+
+    return hold
+
+
+@pytest.fixture
+def lose_unsynced_notes(hold_syncs, tmp_path, monkeypatch):
+    syncs = tmp_path / "syncs"
+    monkeypatch.setenv("SYNCS_NOTED_IN", str(syncs))
+
+    def lose():
+        sizes = dict(line.split(" ", 1)[::-1] for line in syncs.read_text().splitlines())
+        for path in tmp_path.glob("job/.polder-changes-*/**/*"):
+            path.is_file() and os.truncate(path, int(sizes.get(str(path), 0)))
+
+    return lose
 
 
 def add_a_line(folder, line="other"):  # noqa: F811
@@ -60,27 +93,37 @@ def test_rows_that_outlive_their_notes_are_there_once(folder, options, saved_lin
 @pytest.mark.parametrize("ranks", [{3}, {0, 3}], ids=["one rank", "two"])
 @pytest.mark.parametrize("saved, first", [(0, 0), (4, 0), (4, 5)])
 def test_a_power_cut_may_keep_all_rows_and_only_the_synced_notes(
-    folder, monkeypatch, ranks, saved, first  # noqa: F811
+    folder, lose_unsynced_notes, ranks, saved, first  # noqa: F811
 ):
-    syncs = folder.path / "syncs"
-    monkeypatch.setenv("SYNCS_NOTED_IN", str(syncs))
-    monkeypatch.setitem(
-        PYTHON_ENV, "LD_PRELOAD", f"{program('libheld_syncs.so')} {SANITIZER or ''}"
-    )
     body = BODY % f"{ranks} and step.number >= {first}"
     folder.open("go2")
     folder.open("go5")
     job = folder.start(body, save_every=saved or 1000)
     folder.await_gate("go7")
     job.wait_for(lambda now: now["saved"] == saved)
-    # Without them the next run would be another job.
-    wait_until(lambda: len([*job.directory.glob("m*/record")]) >= 6, "the disks' records")
     job.kill()
-    sizes = dict(line.split(" ", 1)[::-1] for line in syncs.read_text().splitlines())
-    for path in job.directory.glob(".polder-changes-*/**/*"):
-        path.is_file() and os.truncate(path, int(sizes.get(str(path), 0)))
+    lose_unsynced_notes()
     folder.start(body, save_every=saved or 1000)
     calm = [f"{step}-{rank}" for step in range(first, 10) for rank in sorted(ranks)]
+    assert sorted(rows_at_the_end(folder)[0]) == calm
+
+
+@pytest.mark.parametrize("ranks", [{3}, {0, 3}], ids=["one rank", "two"])
+@pytest.mark.parametrize("recorded", [set(), {3}], ids=["no record", "one record"])
+def test_a_job_that_is_killed_as_it_begins_has_each_row_once(
+    folder, hold_syncs, ranks, recorded  # noqa: F811
+):
+    body = '\n    gate("out")' + BODY % ranks
+    release = hold_syncs("/record.", [f"m{number}" for number in {*range(7)} - recorded])
+    job = folder.start(body)
+    folder.await_gate("out")
+    time.sleep(1)  # for rows that must not come yet
+    job.kill()
+    release()
+    folder.open("go2")
+    folder.open("go5")
+    folder.start(body)
+    calm = [f"{step}-{rank}" for step in range(10) for rank in sorted(ranks)]
     assert sorted(rows_at_the_end(folder)[0]) == calm
 
 

@@ -106,9 +106,10 @@ void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
   }
   wanted_ = effect.record;
   guard_ = guard;
-  enqueue([this, record = std::move(effect.record), first = std::move(guard.everywhere)] {
-    first(record);
+  enqueue([this, record = std::move(effect.record), guard = std::move(guard)] {
+    guard.everywhere(record);
     write_record(record);
+    guard.once_synced(record);
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason), true});
     };

@@ -237,9 +237,12 @@ void Gate::prepare(to_worker::Start& start) {
              });
 }
 
-RecordGuard Gate::record_guard() const {
+RecordGuard Gate::record_guard() {
   return {[log = log_](const DiskRecord& record) { log->sync_for(record); },
-          [log = log_](const DiskRecord& record) { log->sync(record.job, record.run); }};
+          [log = log_](const DiskRecord& record) { log->sync(record.job, record.run); },
+          posted_to(loop_, [this](const DiskRecord&) {
+            asio::post(server_loop_, [this] { server_.note_record(); });
+          })};
 }
 
 void Gate::hear(const StoreEntry& entry) {

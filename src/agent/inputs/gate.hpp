@@ -37,7 +37,7 @@ class Gate {
   void hear(const StoreEntry& entry);  // any entry
 
   // Any thread may keep it beyond this object.
-  RecordGuard record_guard() const;
+  RecordGuard record_guard();
   Duration disk_standstill(Time now) {
     return std::max(log_->standstill(now), server_.order().disk_standstill(now));
   }

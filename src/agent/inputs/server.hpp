@@ -49,6 +49,7 @@ class Server {
   void begin(const Plan& plan);
   void end();  // after its loop and the workers have
   void hear(const StoreEntry& entry);
+  void note_record();                   // of this run, which this machine's disk now has
   void hurry() { publisher_.hurry(); }  // something waits for it to settle
 
   // Before something that lasts: the files are still the same, and the disk has the ledger.
@@ -100,7 +101,7 @@ class Server {
   changes::Fence fence_;
   input_socket::Listener listener_;
   asio::steady_timer timer_;
-  std::list<Caller> waiting_;  // for copies, or for the store
+  std::list<Caller> waiting_;  // for copies, the store or the record
   std::list<Caller> unfinished_;
   std::map<std::uint64_t, std::function<void()>> doubts_;
   std::uint64_t doubts_raised_ = 0;
@@ -110,6 +111,7 @@ class Server {
   std::set<std::vector<Digest>> restored_;
   Duration standstill_{};                         // of the publisher
   std::optional<std::string> reason_to_go_back_;  // once the store has heard of it
+  bool is_run_recorded_ = false;
   bool has_failed_ = false;
   std::atomic<bool> has_records_ = false;
   std::atomic<bool> has_files_to_check_ = false;

@@ -9,10 +9,12 @@
 #include "agent/drill/evidence.hpp"
 #include "cli/drill/output_comparison.hpp"
 #include "cli/drill/run_limits.hpp"
+#include "cli/drill/shape_comparison.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "model/environment.hpp"
 #include "model/errors.hpp"
+#include "model/share_names.hpp"
 
 namespace polder {
 namespace {
@@ -48,7 +50,12 @@ class Examiner {
          {kCheckVariable, "PYTHONUNBUFFERED", "GFORTRAN_UNBUFFERED_PRECONNECTED"})
       recipe.environment[name] = "1";
     recipe.flags.emplace_back("--local=1");  // also inside a Slurm allocation
-    if (first_) recipe.why_give_up = RunLimits(first_->first, first_->second);
+    // Another shape counts other rounds.
+    if (first_) {
+      recipe.why_give_up =
+          RunLimits(recipe.shape.empty() ? first_->first : std::numeric_limits<std::int64_t>::max(),
+                    first_->second);
+    }
     Examined run{trials_.run(recipe), read_evidence(folder), read_own_output(folder)};
     std::erase_if(run.own_output, [&](const OwnLine& line) {
       return ignored_ && std::regex_search(line.text, *ignored_);
@@ -122,6 +129,37 @@ int report_hidden_state(const std::string& differences, const std::optional<std:
   return exit_status(Outcome::kFailed);
 }
 
+// In one pod no halo stands still. Anything else may follow the shape by the program's own choice,
+// as the order of adds does, and is only named.
+Outcome compare_with_one_pod(Examiner& examiner, const Examined& first) {
+  const Shape& shape = first.trial.status.shape;
+  Shape one_pod{std::vector<std::uint32_t>(shape.depth(), 1)};
+  one_pod.sizes.back() = static_cast<std::uint32_t>(shape.rank_count());
+  terminal().say(fmt::format("one more run in the shape {}, to compare arrays", one_pod.text()));
+  const Examined other = examiner.examine({.name = "one-pod",
+                                           .flags = {"--protect=off"},
+                                           .environment = {{kCheckSharesVariable, "1"}},
+                                           .shape = one_pod.text()});
+  const std::string shapes = fmt::format("the shapes {} and {}", shape.text(), one_pod.text());
+  const std::optional<ShapeDifference> found = compare_shapes(first.evidence, other.evidence);
+  if (found) fmt::print("The first to differ between {} is {}.\n", shapes, found->first);
+  if (found && found->first_frozen) {
+    if (found->first_frozen != found->first) fmt::print("So does {}.\n", *found->first_frozen);
+    fmt::print(
+        "Its halos from other pods stand still in a pod loop, so a flow across that border gains "
+        "or loses. Couple pods by adds, or use a stencil. If the model is meant to be so, give "
+        "--one-shape.\n");
+    return Outcome::kFailed;
+  }
+  if (!other.trial.end.success()) {
+    fmt::print("Shapes were not compared to the end. As {}, the job {}\n", one_pod.text(),
+               other.trial.last_words);
+  } else if (!found) {
+    fmt::print("The job's arrays are the same in {}.\n", shapes);
+  }
+  return Outcome::kFinished;
+}
+
 }  // namespace
 
 void add_check_flags(CLI::App& command, CheckOptions& options) {
@@ -135,12 +173,17 @@ void add_check_flags(CLI::App& command, CheckOptions& options) {
       .add_option("--ignore", options.ignored,
                   "Do not compare the lines of printf and the like that match this")
       ->type_name("REGEX");
+  command.add_flag("--one-shape", options.keeps_shape,
+                   "Do not compare the arrays with those of a run in one pod");
 }
 
 int check_program(const CheckOptions& options) {
   Examiner examiner(options);
   terminal().say("run 1 of 3: counting supersteps");
-  Examined first = examiner.examine({"first", {"--protect=off"}, {{kCheckReachVariable, "1"}}});
+  Trials::Recipe plain{"first", {"--protect=off"}, {{kCheckReachVariable, "1"}}};
+  if (!options.keeps_shape && Shape::parse(options.trial.shape).pod_count() > 1)
+    plain.environment[kCheckSharesVariable] = "1";
+  Examined first = examiner.examine(plain);
   if (!first.trial.end.success()) {
     fmt::print("Without any fault, the job {}\n", first.trial.last_words);
     return exit_status(Outcome::kFailed);
@@ -178,7 +221,8 @@ int check_program(const CheckOptions& options) {
   }
   fmt::print("The result is the same in all three runs, one of them with {}.\n",
              counted(count_rollbacks(forced.trial.status), "rollback"));
-  return exit_status(Outcome::kFinished);
+  return exit_status(has_shares(first.evidence) ? compare_with_one_pod(examiner, first)
+                                                : Outcome::kFinished);
 }
 
 }  // namespace polder

@@ -9,6 +9,7 @@ struct CheckOptions {
   TrialOptions trial;
   unsigned rollbacks = 50;  // of each pod
   std::string ignored;      // a regular expression, for lines that workers write by themselves
+  bool keeps_shape = false;
 };
 
 void add_check_flags(CLI::App& command, CheckOptions& options);

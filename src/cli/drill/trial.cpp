@@ -122,7 +122,8 @@ void Trials::digest_files(const fs::path& result, FileTime began, Trial& trial) 
 
 Trial Trials::run(const Recipe& recipe) {
   const fs::path folder = directory_ / recipe.name;
-  Command command{.arguments = {own_program(), "run", "--page=off", "--shape=" + options_.shape,
+  Command command{.arguments = {own_program(), "run", "--page=off",
+                                "--shape=" + (recipe.shape.empty() ? options_.shape : recipe.shape),
                                 "--dir=" + folder.string()},
                   .environment = recipe.environment,
                   .own_group = true};

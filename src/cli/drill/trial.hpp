@@ -42,6 +42,7 @@ class Trials {
     std::map<std::string, std::string> environment;
     std::function<void(const JobStatus&)> watch;  // called many times a second
     std::function<std::optional<std::string>(const JobStatus&)> why_give_up;  // likewise
+    std::string shape;                                                        // if not the user's
   };
 
   // Throws UsageError if a result or a run is already there, as it could be mistaken for ours.

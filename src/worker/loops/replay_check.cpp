@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <numeric>
 
 #include "model/environment.hpp"
+#include "model/share_names.hpp"
 #include "worker/fingerprint.hpp"
 #include "worker/loops/comparable.hpp"
 
@@ -53,6 +55,26 @@ std::uint64_t digest(Tile& tile, const from_worker::Footprint& footprint) {
                         });
 }
 
+// A sum over words that are not zero, each by its global index, so tiles add up in any layout.
+std::uint64_t digest_by_index(const Tile& tile) {
+  const TileFormat& format = tile.format();
+  const auto word = static_cast<std::uint64_t>(std::gcd(format.element_bytes, Index{8}));
+  std::uint64_t sum = 0;
+  for (const std::uint64_t page : tile.history().touched_pages()) {
+    format.for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
+      const Point3 cell = format.cell_at(static_cast<Index>(offset));
+      const std::uint64_t first = cell[2] * format.element_bytes + offset - format.offset(cell);
+      for (std::uint64_t at = 0; at < size; at += word) {
+        std::array<std::uint64_t, 4> key{0, first + at, static_cast<std::uint64_t>(cell[1]),
+                                         static_cast<std::uint64_t>(cell[0])};
+        std::memcpy(key.data(), tile.front() + offset + at, word);
+        if (key.front() != 0) sum += mix(0, chars_in(core::bytes_of(key)));
+      }
+    });
+  }
+  return sum;
+}
+
 std::uint64_t digest(const PrivateBytes& state, const from_worker::Footprint& footprint) {
   if (state.keepsake() != nullptr) return state.keepsake()->digest_of_sample(footprint.ordinal);
   const std::string_view bytes = chars_in(state.bytes());
@@ -82,11 +104,17 @@ ReplayCheck::ReplayCheck(AgentConnection& agent, Catalog& catalog)
       catalog_(catalog),
       ahead_(agent.footprints()),
       is_under_check_(is_set(kCheckVariable)),
+      adds_shares_(is_set(kCheckSharesVariable)),
       most_digests_(is_under_check_ ? std::numeric_limits<std::size_t>::max() : kMostDigests) {}
 
-void ReplayCheck::pass(const Position& position) {
+void ReplayCheck::pass(const Position& position, Level level) {
   const std::uint64_t ordinal = position.ordinal();
-  if (is_under_check_) return agent_.send(take(ordinal, true));  // which compares them itself
+  if (is_under_check_) {
+    from_worker::Footprint footprint = take(ordinal, true);
+    if (adds_shares_ && level == kJobLevel) add_shares(position, footprint);
+    follows_inner_step_ = level != kJobLevel;
+    return agent_.send(std::move(footprint));  // which compares them itself
+  }
   while (!ahead_.empty() && ahead_.front().ordinal < ordinal) ahead_ = ahead_.subspan(1);
   if (ahead_.empty()) {
     if (const bool follows_save = std::exchange(follows_save_, false);
@@ -126,6 +154,19 @@ from_worker::Footprint ReplayCheck::take(std::uint64_t ordinal, bool is_whole) {
                         footprint.digests[number] += digest(content, footprint);
                       });
   return footprint;
+}
+
+// A stencil keeps arrays of its own, which follow the shape.
+void ReplayCheck::add_shares(const Position& position, from_worker::Footprint& footprint) {
+  if (has_stencil(catalog_)) return;
+  for (SharedArray& array : catalog_.arrays()) {
+    if (array.per_pod() || !is_comparable(array.element())) continue;
+    const bool was_frozen = follows_inner_step_ && array.has_halo_at(kJobLevel);
+    footprint.names.push_back(fmt::format("{}array '{}' after superstep {} of the job{}", kShareOf,
+                                          array.name(), index(position[kJobLevel].superstep) - 1,
+                                          was_frozen ? kWithFrozenHalos : ""));
+    footprint.digests.push_back(digest_by_index(array.tile()));
+  }
 }
 
 void ReplayCheck::compare(const from_worker::Footprint& before) {

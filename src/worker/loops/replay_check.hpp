@@ -14,7 +14,7 @@ class ReplayCheck {
   ReplayCheck(AgentConnection& agent, Catalog& catalog);
 
   // Call it at the end of each superstep. Throws UsageError if the replay differs.
-  void pass(const Position& position);
+  void pass(const Position& position, Level level);
   // A replay starts there, and a crash may be near.
   void note_save() { follows_save_ = true; }
 
@@ -22,12 +22,15 @@ class ReplayCheck {
   bool is_due(const Position& position);
   void leave(std::uint64_t ordinal);
   from_worker::Footprint take(std::uint64_t ordinal, bool is_whole);
+  void add_shares(const Position& position, from_worker::Footprint& footprint);
   void compare(const from_worker::Footprint& before);
 
   AgentConnection& agent_;
   Catalog& catalog_;
   std::span<const from_worker::Footprint> ahead_;
   bool is_under_check_;  // of `polder check`, which wants all there is, at every superstep
+  bool adds_shares_;
+  bool follows_inner_step_ = false;
   std::size_t most_digests_;
   std::uint64_t stride_ = 1;  // in supersteps
   Time last_taken_ = Time::clock::now();

@@ -199,7 +199,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
   footprint_.count_superstep();
-  replay_check_.pass(boundaries_.position());
+  replay_check_.pass(boundaries_.position(), frame.level);
   loops_.advance(ending);
   layouts_.record(Moment::kStart, frame.relayouts_before);
   variables_.record(KeptVariables::Moment::kStart);

@@ -28,6 +28,7 @@ _FLOOD = {
     "nested": f"mpi-flood.{{mpi}} {_TERRAIN} --pods {{pods}}",
 }
 _OPERATIONS = "--steps {steps} --mebibytes {region} --only {only}"
+_RELAX = "--rows {cells} --columns {cells} --steps {steps}"
 _SMALL_KERNEL = {
     "polder": "bench-kernels {workload} {cells} {steps}",
     "mpi": "mpi-kernels.{mpi} {workload} {cells} {steps}",
@@ -53,6 +54,10 @@ PROGRAMS = {
         "polder": "bench-hot --steps {steps}",
         "one-sided": "mpi-hot.{mpi} --steps {steps} --pods {pods}",
         "all-to-all": "mpi-hot.{mpi} --steps {steps} --pods {pods} --all-to-all",
+    },
+    "relax": {
+        "polder": f"bench-relax {_RELAX}",
+        "nested": f"mpi-relax.{{mpi}} {_RELAX} --pods {{pods}}",
     },
     "barrier": {
         "polder": "bench-barrier --steps {steps}",
@@ -159,6 +164,8 @@ class Run:
         members = self.workers if self.is_polder else self.machines * self.ranks
         if self.workload in _SMALL_KERNELS:
             return self.workload, members, self.cells, self.arguments
+        if self.workload == "relax":
+            return self.workload, self.pods, members, self.exchange, self.cells, self.arguments
         amounts = self.mebibytes, self.region, self.only
         return self.workload, self.pods, members, self.exchange, *amounts
 
@@ -267,7 +274,9 @@ def parse_run(text: str) -> Run:
     options.setdefault("ranks", options["cores"])
     if workload == "heat3d" and "cells" not in given:  # the same load on each core as in `trial`
         options["cells"] = round(1024 * (options["machines"] * options["cores"] / 24) ** (1 / 3))
-    if contender == "nested" and "shape" not in given:  # a pod for each machine
+    if workload == "relax":  # its result follows the shape, and `cells` are each worker's
+        options["cells"] = given.get("cells", 1300)
+    elif contender == "nested" and "shape" not in given:  # a pod for each machine
         options["shape"] = f"{options['machines']}x{options['ranks']}"
     run = Run(contender, size, workload, faults, text=text, **options)
     _choose("MPI library", run.mpi, LIBRARIES)

@@ -86,6 +86,14 @@ def test_mpi_ends_with_polders_array(tmp_path, job, peers):
     assert {result["verdict"] for result in play_here(tmp_path, *runs)} == {"right"}
 
 
+@needs("mpich")
+@pytest.mark.parametrize("band", [40, 7])
+def test_mpi_relaxes_to_polders_array(tmp_path, band):
+    job = f"tiny,relax,none,cells=40,steps=25,exchange=10,mpi=mpich,--band={band}"
+    results = play_here(tmp_path, f"polder,{job}", f"nested,{job}")
+    assert {result["verdict"] for result in results} == {"right"}
+
+
 @needs("openmpi")
 def test_mpi_goes_on_from_a_partners_checkpoint(tmp_path):
     job = "tiny,wet,none,steps=20000,exchange=10"

@@ -174,8 +174,8 @@ class Scope {
 
   // Tells people how far the job has come, as in show_progress(time, duration, "s simulated"). The
   // status shows the furthest of any worker, and reckons the time left from it. It changes nothing
-  // else, and sends no message of its own. If the pace is uneven, give `work_done` too: the share
-  // of all work that is done, from 0 to 1, by which the time left is then reckoned.
+  // else, and sends at most two messages a second. If the pace is uneven, give `work_done` too: the
+  // share of all work that is done, from 0 to 1, by which the time left is then reckoned.
   void show_progress(double now, double end, std::string_view unit, double start = 0,
                      std::optional<double> work_done = {}) const {
     worker_->show_progress(now, end, unit, start, work_done);

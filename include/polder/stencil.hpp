@@ -231,6 +231,10 @@ struct Rules {
   // The first reviews come after these steps, and the periods count from the last of them. They
   // ascend, and are at most 64.
   std::vector<Index> reviews_at;
+
+  // This worker has taken the steps before `first`. It comes between the exchanges of a superstep,
+  // which may be long, and is for show_progress(). Kernels may run meanwhile.
+  std::function<void(Index first)> passes;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -362,6 +366,7 @@ class Stencil {
     raw.cost = untyped(rules.cost);
     raw.undo = rules.undo;
     raw.reviews_at = rules.reviews_at;
+    raw.passes = rules.passes;
     if (rules.prepare) {
       raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
         std::vector<Box<3>> stirred;

@@ -184,6 +184,7 @@ struct RawRules {
   std::function<double(const RawSlice&)> cost;
   std::function<void(Index first)> undo;
   std::vector<Index> reviews_at;
+  std::function<void(Index first)> passes;
 };
 
 class Stencil {

@@ -68,6 +68,7 @@ void LegRunner::run() {
     prepare_for(at);
     timeline::note("prepared");
     take_leg(at);
+    if (stint_.rules.passes) stint_.rules.passes(stint_.legs[at].first);
   }
   finish_before(stint_.legs.back().end());
   threads_.pause();

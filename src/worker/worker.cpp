@@ -420,6 +420,7 @@ void Worker::show_progress(double now, double end, std::string_view unit, double
           kLongestUnit));
     }
     agent_.show_progress({start, now, end, std::string(unit), work_done});
+    if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   });
 }
 

@@ -74,3 +74,15 @@ def test_a_program_shows_its_own_progress(start_job, tmp_path):
     assert status["seconds_left"] > 0
     assert f"1500 of 3000 {html.escape(MARKUP)}, 25% done" in render(url, tmp_path / "profile")
     assert "polder_progress 1500\n" in fetch(url + "metrics")
+
+
+def test_progress_moves_within_a_superstep(start_job, tmp_path):
+    body = """
+        import time
+        for step in job.supersteps():
+            for now in range(10**6):
+                time.sleep(0.05)
+                step.show_progress(min(now, 20), 80, "rows")
+    """
+    job = start_job("--shape 3 --local 3", *script(tmp_path, body), env=PYTHON_ENV)
+    job.wait_for(lambda status: status["fraction_done"] == 0.25)

@@ -26,6 +26,28 @@ void print_sum(Job& job, const Stencil<2>& stencil, auto cells_of) {
   if (job.rank() == 0) job.print(std::to_string(job.get(total)));
 }
 
+TEST(Rules, TellOfStepsThatAreTakenWithinASuperstep) {
+  const Program program = [](Job& job) {
+    constexpr Index kSteps = 200;
+    Stencil<2> grid(job, "grid", {300, 300}, 1, {.cell_time = std::chrono::nanoseconds(500)});
+    const auto field = grid.field<float>();
+    Index passed = 0;
+    int passes = 0;
+    int supersteps = 0;
+    Rules<2> rules{.kernel =
+                       [&](const Slice<2>& slice) {
+                         EXPECT_GE(slice.step(), passed);
+                         slice.set(field, [](Index, Index) { return 1.0F; });
+                       },
+                   .settle = [&](const Step&) { ++supersteps; }};
+    rules.passes = [&](Index first) { passes += std::exchange(passed, first) < first ? 1 : 0; };
+    grid.advance(kSteps, rules);
+    EXPECT_GT(passes, supersteps);
+    EXPECT_LT(passed, kSteps);
+  };
+  EXPECT_EQ(Hub("2x2").run(program), "");
+}
+
 TEST(Constant, MayBeLoadedFromAnArrayAndAState) {
   const Program program = [](Job& job) {
     Stencil<2> grid(job, "grid", {40, 40}, 1, {.cell_time = std::chrono::milliseconds(1)});

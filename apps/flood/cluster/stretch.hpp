@@ -13,7 +13,7 @@ namespace flood {
 class Stretch {
  public:
   // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
-  // `has_reached` hears of each superstep's end, though its steps may yet be taken back.
+  // `has_reached` hears of each exchange, though its steps may yet be taken back.
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Evidence> found, std::function<void(double time)> has_reached);
 
@@ -35,6 +35,7 @@ class Stretch {
   const Model::Terms* terms(Index step) const;
   void step_slice(const Slice& slice);
   void note(const Slice& slice, const Tick& tick, const Survey& survey);
+  void show_end_of(Index step) const;
   void settle(const polder::Step& step, Index end, std::span<const Index> reviews);
   void undo(Index first);
 

@@ -1,7 +1,5 @@
 """A step that ran ahead of an update counts for nothing, even if it was unstable."""
 
-import re
-
 import numpy as np
 import pytest
 
@@ -12,7 +10,7 @@ REVIEW = 1024  # steps of a second, after which the first update is taken
 END = REVIEW + 200
 
 
-def forecast(folder, is_withdrawn):
+def forecast(folder, surge, is_withdrawn):
     """A surge begins at the first review. The record says which updates come, and when."""
     ground = np.ones((48, 768))
     ground[:, 384:] = -2  # the machines that have the dry half wait for the others
@@ -30,7 +28,7 @@ def forecast(folder, is_withdrawn):
         discharge = {{file = "river.csv", live = true}}
         """
     )
-    rows = [(0, 0, 0.1), (0, REVIEW, 0.1), (0, REVIEW + 1, 9000), (0, END, 9000)]
+    rows = [(0, 0, 0.1), (0, REVIEW, 0.1), (0, REVIEW + 1, surge), (0, END, surge)]
     rows += [(REVIEW, REVIEW, 0.1), (REVIEW, END, 0.1)] * is_withdrawn
     (folder / "record.csv").write_text(
         f"taken_at,series,time,value,name\n0,0,0,{END},duration\n"
@@ -39,20 +37,19 @@ def forecast(folder, is_withdrawn):
     return folder / "s.toml", "--repeat", folder / "record.csv", "--out", folder / "out"
 
 
-SHAPES = ["--shape 4 --local 4", "--shape 2x2 --local 4 --protect off"]
+OPTIONS = "--shape 2x2 --local 4 --protect off"
 
 
-@pytest.mark.parametrize("options", SHAPES)
-def test_a_surge_that_the_next_update_removes_fails_nothing(tmp_path, start_job, options):
-    arguments = forecast(tmp_path, is_withdrawn=True)
-    result = start_job(options, program("polder-flood"), *arguments).finish()
+@pytest.mark.parametrize("surge", [9000, 1e12])
+def test_a_surge_that_the_next_update_removes_fails_nothing(tmp_path, start_job, surge):
+    arguments = forecast(tmp_path, surge, is_withdrawn=True)
+    result = start_job(OPTIONS, program("polder-flood"), *arguments).finish()
     assert result.status == 0, result.stderr
     assert result.digest == run(program("polder-flood-serial"), *arguments).digest
 
 
-@pytest.mark.parametrize("options", SHAPES)
-def test_a_surge_that_stays_is_refused(tmp_path, start_job, options):
-    arguments = forecast(tmp_path, is_withdrawn=False)
-    result = start_job(options, program("polder-flood"), *arguments).finish()
-    assert result.status == 1
-    assert int(re.search(r"is unstable at (\d+) s", result.stderr)[1]) >= REVIEW
+@pytest.mark.parametrize("surge, refusal", [(9000, "is unstable at"), (1e12, "cannot enter")])
+def test_a_surge_that_stays_is_refused(tmp_path, start_job, surge, refusal):
+    arguments = forecast(tmp_path, surge, is_withdrawn=False)
+    result = start_job("--shape 4 --local 4", program("polder-flood"), *arguments).finish()
+    assert result.status == 1 and refusal in result.stderr

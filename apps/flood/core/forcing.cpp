@@ -15,18 +15,23 @@
 namespace flood {
 namespace {
 
+// That an inflow may add in a step: 1,000 km. A Volume can count eight times as much in one cell.
+constexpr double kMostGrains = 1e6 / scheme::kGrain;
+
 // In whole grains, so that a step gets one whenever another is due.
 GrainsOf<std::int64_t> grains_of(const RunningTotal& volume, double area, const Tick& tick) {
-  constexpr double kMostDepth = 1e6;  // m. A Volume can count eight times as much in one cell
   constexpr double kWrap = 0x1p60;
   const double before = std::round(volume.until(tick.start) / area / scheme::kGrain);
   const double more = std::round(volume.until(tick.end()) / area / scheme::kGrain) - before;
-  if (more * scheme::kGrain > kMostDepth) {
-    throw InputError(fmt::format(
-        "an inflow of {:.3g} m3/s cannot enter through {:.3g} m2. Give it a larger radius or box.",
-        more * scheme::kGrain * area / tick.length, area));
-  }
-  return {static_cast<std::int64_t>(std::fmod(before, kWrap)), static_cast<std::int64_t>(more)};
+  return {static_cast<std::int64_t>(std::fmod(before, kWrap)),
+          static_cast<std::int64_t>(std::min(more, kWrap))};
+}
+
+// Only a step may refuse it, since a dose is made before it is certain.
+[[noreturn]] void refuse_inflow(const RunningTotal& volume, double area, const Tick& tick) {
+  throw InputError(fmt::format(
+      "an inflow of {:.3g} m3/s cannot enter through {:.3g} m2. Give it a larger radius or box.",
+      (volume.until(tick.end()) - volume.until(tick.start)) / tick.length, area));
 }
 
 // Adds to all cells but walls, and returns how much.
@@ -143,6 +148,8 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Nodes& 
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
     const auto& amount = dose.inflows[inflow];
     if (amount.more <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
+    if (static_cast<double>(amount.more) > kMostGrains)
+      refuse_inflow(supplies_[inflow].volume, *supplies_[inflow].area, dose.tick);
     for (const Window& cells : problem_.inflows[inflow].cells) {
       moved.inflow += add_depth(amount, ground, forced, cells & box, problem_.grid());
     }

@@ -41,7 +41,7 @@ class Forcing {
   bool feeds(const Dose& dose, const Window& cells) const;
 
   // Changes the depth in `box`, and returns what it has moved there. Where it feeds, it adds to
-  // what has arrived. It sets the open edges' nodes in `stepped`.
+  // what has arrived. It sets the open edges' nodes in `stepped`. Throws InputError.
   Volumes apply(const Dose& dose, const GroundView& ground, const Nodes& nodes,
                 const WaterView& old, const Forced& forced, const Window& box,
                 const Window& stepped) const;

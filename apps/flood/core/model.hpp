@@ -27,8 +27,8 @@ class Model {
   };
 
   // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the
-  // box. Throws InputError if a given time step is too long for the box's water, once the box is
-  // set. `nodes` are needed if the problem has any.
+  // box. Throws InputError if a given time step is too long for the box's water, or an inflow too
+  // great. `nodes` are needed if the problem has any.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
                const Water& next, const Window& box, const Window& counted = {},
                kernel::Cells cells = kernel::Cells::kAnywhere, const Nodes& nodes = {}) const;

@@ -49,15 +49,18 @@ class Fleet {
     Machine::Tally sum;
     double possible = 0;
     for (const Member& member : members_) {
-      const auto& [useful, moved, outage, crashes] = member.machine.tally();
-      sum = {sum.useful + useful, sum.moved + moved, sum.outage + outage, sum.crashes + crashes};
+      const auto& [useful, moved, outage, crashes, carrying] = member.machine.tally();
+      sum = {sum.useful + useful, sum.moved + moved, sum.outage + outage, sum.crashes + crashes,
+             sum.carrying + carrying};
       possible += member.machine.core().work_between(0, end);
     }
     return fmt::format(
-        "{:.1f} s, {:.1f}% useful, {} crashes with outages of {:.1f} s, {:.2f} grids moved, {} "
+        "{:.1f} s, {:.1f}% useful, {:.1f} s for halos, {} crashes with outages of {:.1f} s, {:.2f} "
+        "grids moved, {} "
         "re-cuts",
-        end, 100 * sum.useful / possible, sum.crashes, sum.outage / std::max(sum.crashes, 1),
-        sum.moved / static_cast<double>(grid_.bounds.size()), recuts_);
+        end, 100 * sum.useful / possible, sum.carrying / options_.machines, sum.crashes,
+        sum.outage / std::max(sum.crashes, 1), sum.moved / static_cast<double>(grid_.bounds.size()),
+        recuts_);
   }
 
  private:
@@ -139,10 +142,14 @@ class Fleet {
   void take_leg(std::span<const Leg> legs, std::span<const Prospect> prospects,
                 bool is_collective) {
     const Index steps = legs.front().steps;
+    const Zones zones(world_.grid, steps);
     double last = 0;
     for (Member& member : members_) {
       member.itinerary = member.planners.itinerary();
-      member.machine.step_rim(member.itinerary.own, steps);
+      std::vector<Manifest> outgoing;
+      for (const Move& other : member.itinerary.partners)
+        outgoing.push_back(zones.manifest(member.itinerary.own.box, other.next));
+      member.machine.step_rim(member.itinerary.own, steps, outgoing);
       member.report.pace = member.machine.pace();
       member.post = member.planners.write(member.report, prospects);
       last = std::max(last, member.sent_at = member.machine.now());
@@ -154,14 +161,15 @@ class Fleet {
         if (auto notes = member_of(source).post.notes.extract(own.rank))
           member.planners.read(source, std::move(notes.mapped()));
       }
+      std::vector<Manifest> incoming;
       for (const Move& other : member.itinerary.partners) {
-        if (!overlap(other.box, world_.grid.origin_of(own.next, steps)).empty())
+        if (!incoming.emplace_back(zones.manifest(other.box, own.next)).empty())
           sources.insert(other.rank);
       }
       double until = is_collective ? last + options_.collective : 0;
       for (const int source : sources) until = std::max(until, member_of(source).sent_at);
       member.machine.run_ahead(until + options_.latency, own, steps, legs.subspan(1));
-      member.machine.receive(own, steps);
+      member.machine.receive(own, steps, incoming);
     }
   }
 

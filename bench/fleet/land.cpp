@@ -1,23 +1,40 @@
 #include "land.hpp"
 
+#include <array>
 #include <cmath>
 
 namespace bench::fleet {
 namespace {
 
 constexpr Index kPixels = 512;  // along a side
-constexpr double kWorkAtRest = 0.005;
+constexpr double kWorkAtRest = 0.02;
+constexpr double kPeriod = 8192;  // of the land, in cells
 
-// The lengths are those of bench/coast.py, on a grid of 34,000 cells.
-double work_at(double south, double east, double drift, double deep_cost) {
-  const double across =
-      std::abs(2 * std::fmod(4.15 * east, 1.0) - 1) + 0.05 * std::sin(200 * south);
-  if (across > 0.9 && std::sin(130 * south + 9 * east) > -0.4) return deep_cost;
-  const double blown = east - drift;
-  const double rain = std::sin(43 * blown + 3 * std::sin(21 * south)) *
-                      std::sin(37 * south + 2 * std::sin(23 * blown));
-  const bool is_river = std::sin(250 * south + 2 * std::sin(60 * east)) > 0.95;
-  return across > 0.7 || is_river || rain > 0.5 ? 1 : kWorkAtRest;
+enum class Ground : std::uint8_t { kDry, kWet, kSea, kCanyon };
+
+// Smooth values from 0 to 1, between random ones at whole numbers.
+double noise(std::uint64_t seed, double south, double east) {
+  const auto at = [&](double row, double column) {
+    auto bits = seed + static_cast<std::uint64_t>(static_cast<Index>(row * 4099 + column));
+    for (int turn = 0; turn < 3; ++turn) bits = (bits ^ bits >> 29) * 0x9E3779B97F4A7C15;
+    return static_cast<double>(bits >> 48) / 65535;
+  };
+  const auto eased = [](double share) { return share * share * (3 - 2 * share); };
+  const double top = std::floor(south);
+  const double left = std::floor(east);
+  const auto along = [&](double row) {
+    return std::lerp(at(row, left), at(row, left + 1), eased(east - left));
+  };
+  return std::lerp(along(top), along(top + 1), eased(south - top));
+}
+
+// As bench/coast.py makes it. Places are in periods.
+Ground ground_at(double south, double east, double drift) {
+  const double across = 1 - std::abs(2 * std::fmod(east, 1.0) - 1);
+  const double inland = across - 0.3 + 0.16 * (noise(1 << 20, 9 * south, 9 * east) - 0.5);
+  if (inland < -0.2 && noise(2 << 20, 7 * south, 7 * east) > 0.43) return Ground::kCanyon;
+  if (inland < 0) return Ground::kSea;
+  return noise(3 << 20, 4 * south, 4 * (east - drift)) > 0.54 ? Ground::kWet : Ground::kDry;
 }
 
 }  // namespace
@@ -25,19 +42,23 @@ double work_at(double south, double east, double drift, double deep_cost) {
 void Land::go_to(Index step) {
   if (options_.is_wet) return;
   constexpr Index kRow = kPixels + 1;
-  work_.resize(kRow * kRow);
-  moving_.resize(kRow * kRow);
-  const double drift =
-      options_.drift * static_cast<double>(step) / static_cast<double>(options_.cells);
-  const auto place = [](Index pixel) { return (static_cast<double>(pixel) - 0.5) / kPixels; };
+  for (Table* table : {&work_, &guess_, &moving_}) table->resize(kRow * kRow);
+  const double drift = options_.drift * static_cast<double>(step) / kPeriod;
+  const auto place = [&](Index pixel) {
+    return (static_cast<double>(pixel) - 0.5) / kPixels * static_cast<double>(options_.cells) /
+           kPeriod;
+  };
+  const std::array works{kWorkAtRest, 1.0, options_.sea_cost, options_.deep_cost};
+  const std::array guesses{0.0, 1.0, 1.0, options_.guessed_deep_cost};
   for (Index y = 1; y < kRow; ++y) {
     for (Index x = 1; x < kRow; ++x) {
       const auto add = [at = y * kRow + x](Table& table, double value) {
         table[at] = value + table[at - 1] + table[at - kRow] - table[at - kRow - 1];
       };
-      const double work = work_at(place(y), place(x), drift, options_.deep_cost);
-      add(work_, work);
-      add(moving_, work > kWorkAtRest ? 1 : 0);
+      const auto ground = static_cast<std::size_t>(ground_at(place(y), place(x), drift));
+      add(work_, works.at(ground));
+      add(guess_, guesses.at(ground));
+      add(moving_, ground > 0 ? 1 : 0);
     }
   }
 }

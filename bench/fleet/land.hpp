@@ -16,7 +16,9 @@ class Land {
 
   void go_to(Index step);
 
-  double work_in(const Box3& box) const { return sum(work_, box); }  // for one step
+  // For one step: as it is, and as the rules' `cost` guesses it.
+  double work_in(const Box3& box) const { return sum(work_, box); }
+  double guess_in(const Box3& box) const { return sum(guess_, box); }
   double moving_in(const Box3& box) const { return sum(moving_, box); }
 
  private:
@@ -26,6 +28,7 @@ class Land {
 
   const Options& options_;
   Table work_;
+  Table guess_;
   Table moving_;
 };
 

@@ -21,7 +21,25 @@ void Machine::work(double amount) {
   lap_work_ += amount;
 }
 
-void Machine::step_rim(const stencil::Move& move, Index steps) {
+void Machine::carry(std::span<const stencil::Manifest> manifests) {
+  const Options& options = world_.options;
+  double nanoseconds = 0;
+  const auto add = [&](const Box3& cells, double share) {
+    nanoseconds += share * (world_.land.moving_in(cells) * options.halo_ns +
+                            static_cast<double>(cells.size()) * options.resting_halo_ns);
+  };
+  for (const auto& [staircase, flat, recorded] : manifests) {
+    for (const Box3& flight : staircase) add(flight, 1);
+    add(flat, 0.6);
+    add(recorded, 0.2);
+  }
+  lap_busy_ += nanoseconds * 1e-9;
+  tally_.carrying += nanoseconds * 1e-9;
+  spend(nanoseconds * 1e-9);
+}
+
+void Machine::step_rim(const stencil::Move& move, Index steps,
+                       std::span<const stencil::Manifest> outgoing) {
   const auto& [options, grid, stride, creep, land, lines] = world_;
   catch_up();
   const double pyramid = volume(move.box, steps);
@@ -31,11 +49,7 @@ void Machine::step_rim(const stencil::Move& move, Index steps) {
   if (!bank_.empty()) bank_.pop_front();
   owed_ = std::max(0.0, core - banked);
   work(pyramid - std::max(core, banked));
-  const double stairs =
-      land.moving_in(move.box) - land.moving_in(grid.inset(move.box, steps * grid.reach));
-  const double packing = stairs / 2 * options.halo_ns * 1e-9;
-  lap_busy_ += packing;
-  spend(packing);
+  carry(outgoing);
   recover_if_due();
   tally_.useful += pyramid;
 }
@@ -64,13 +78,17 @@ void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
   lap_work_ += possible - room;
 }
 
-void Machine::receive(const stencil::Move& move, Index steps) {
+void Machine::receive(const stencil::Move& move, Index steps,
+                      std::span<const stencil::Manifest> incoming) {
   const auto& [options, grid, stride, creep, land, lines] = world_;
   const Index travel = steps * grid.reach;
-  const auto gained = static_cast<double>(move.next.size() -
-                                          overlap(move.next, grid.around(move.box, travel)).size());
-  spend(gained * options.move_ns * 1e-9);
-  tally_.moved += gained;
+  if (const Box3 needed = grid.around(move.next, travel); !held_.covers(needed)) {
+    const Box3 old = std::exchange(held_, grid.around(needed, stride / 3));
+    const auto gained = static_cast<double>(held_.size() - overlap(held_, old).size());
+    spend(gained * options.move_ns * 1e-9);
+    tally_.moved += gained;
+  }
+  carry(incoming);
 
   box_ = move.next;
   const double leg = static_cast<double>(steps) * land.work_in(box_);

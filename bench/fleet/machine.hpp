@@ -8,6 +8,7 @@
 #include "stencil/itinerary.hpp"
 #include "stencil/load_report.hpp"
 #include "stencil/schedule.hpp"
+#include "stencil/zones.hpp"
 
 namespace bench::fleet {
 
@@ -24,7 +25,7 @@ struct World {
   // As the library sees the land.
   bool knows_cost() const { return options.gives_cost && !options.is_wet; }
   double known_work_in(const Box3& box) const {
-    return knows_cost() ? land.work_in(box) : land.moving_in(box);
+    return knows_cost() ? land.guess_in(box) : land.moving_in(box);
   }
 };
 
@@ -35,6 +36,7 @@ class Machine {
     double moved = 0;   // cells
     double outage = 0;
     int crashes = 0;
+    double carrying = 0;  // seconds
   };
 
   Machine(const World& world, int number) : world_(world), core_(world.options, number) {}
@@ -42,10 +44,11 @@ class Machine {
   void plan_crash(double time) { crashes_.push_back(time); }
 
   // The three parts of a leg: up to its sending, the wait, and the gaps. A review has only a wait.
-  void step_rim(const stencil::Move& move, Index steps);
+  void step_rim(const stencil::Move& move, Index steps,
+                std::span<const stencil::Manifest> outgoing);
   void run_ahead(double until, const stencil::Move& move, Index steps,
                  std::span<const stencil::Leg> later);
-  void receive(const stencil::Move& move, Index steps);
+  void receive(const stencil::Move& move, Index steps, std::span<const stencil::Manifest> incoming);
 
   void catch_up();  // with the legs that it has exchanged
   void drop_bank() { bank_.clear(); }
@@ -60,6 +63,7 @@ class Machine {
  private:
   double volume(const Box3& base, Index steps) const;  // of a pyramid
   void work(double amount);
+  void carry(std::span<const stencil::Manifest> manifests);
   void recover_if_due();
 
   const World& world_;
@@ -70,6 +74,7 @@ class Machine {
   stencil::PaceMeter meter_;
   std::optional<stencil::PaceMeter::Lap> lap_;
   Box3 box_;
+  Box3 held_;  // whose constants it has
   double lap_work_ = 0;
   double lap_busy_ = 0;
   double lap_idle_ = 0;

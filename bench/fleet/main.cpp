@@ -29,6 +29,8 @@ int main(int argc, char** argv) {
   add_positive("--exchange-every", options.exchange_every);
   app.add_flag("--wet", options.is_wet, "all cells cost the same");
   add_positive("--deep-cost", options.deep_cost, "of a cell in a canyon");
+  add_positive("--guessed-deep-cost", options.guessed_deep_cost, "the same, as the rules say it");
+  add_positive("--sea-cost", options.sea_cost, "of other cells of the sea, which they guess at 1");
   add("--drift", options.drift, "of the showers, in cells a step");
   add_positive("--fastest", options.fastest_ns, "ns for a cell on the fastest machine");
   add_positive("--slowest", options.slowest_ns, "the same on the slowest");
@@ -36,8 +38,9 @@ int main(int argc, char** argv) {
   add_positive("--slowdown", options.slowdown, "of each machine, for half of the time");
   add_positive("--spell", options.spell, "mean seconds between its changes");
   add("--pauses", options.pauses, "of 200 ms, in a second among all machines");
-  add("--halo-ns", options.halo_ns, "for a moving cell that is sent");
-  add("--move-ns", options.move_ns, "for a cell that changes hands");
+  add("--halo-ns", options.halo_ns, "more for a moving cell that is sent");
+  add("--resting-halo-ns", options.resting_halo_ns, "for any cell that is sent, at each end");
+  add("--move-ns", options.move_ns, "for a cell that a machine comes to hold");
   add("--keep-ns", options.keep_ns, "for a moving cell, after each period");
   add("--save", options.save, "seconds for which a save holds up a machine");
   add("--save-every", options.save_every, "seconds");

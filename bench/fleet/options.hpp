@@ -25,11 +25,13 @@ struct Options {
   std::optional<Index> exchange_every;
 
   bool is_wet = false;
-  double deep_cost = 4;
-  double drift = 0.3;  // of the showers, in cells a step
+  double sea_cost = 2.1;
+  double deep_cost = 5;
+  double guessed_deep_cost = 3.25;  // by the rules, which take the sea for ordinary
+  double drift = 0.3;               // of the showers, in cells a step
 
-  double fastest_ns = 10;
-  double slowest_ns = 14.5;
+  double fastest_ns = 5;
+  double slowest_ns = 7.5;
   double laggards = 0.03;  // the share of machines that take twice as long again
   double slowdown = 1.2;   // for half of the time
   double spell = 2;
@@ -37,8 +39,9 @@ struct Options {
 
   double latency = 0.002;
   double collective = 0.03;
-  double halo_ns = 200;  // for a moving cell that is sent, shared by both ends
-  double move_ns = 100;  // for a cell that changes hands, with its constants
+  double halo_ns = 100;         // more for a moving cell that is sent, at each end
+  double resting_halo_ns = 30;  // for any cell that is sent
+  double move_ns = 200;         // for a cell that a machine comes to hold, with its constants
   double keep_ns = 30;
   double save = 0.3;
   double save_every = 7;

@@ -53,7 +53,7 @@ CellOwner::CellOwner(core::Worker& worker, const Grid& grid, const Teams& teams,
       storage_(grid, fields, networks_, teams.count() > 1, threads_),
       rest_map_(grid, storage_, threads_) {
   timeline::open(fmt::format("rank{}", worker.rank()));
-  timeline::note("began");
+  timeline::note("began {}", worker.rank() / worker.shape().back());
   join(teams);
 }
 

@@ -12,6 +12,11 @@
 namespace polder::sim {
 namespace {
 
+// Each holds every record, so the simulator's memory grows with the square.
+constexpr std::size_t kMostMachinesThatLoad = 1024;
+constexpr std::size_t kFileBytes = 120;
+constexpr std::size_t kPartsBytes = 300;
+
 std::string kind_of(const Frame& frame) {
   if (store::is_store_letter(frame)) return "store";
   const Letter letter = unseal(frame);
@@ -35,6 +40,21 @@ class Fleet : Observer {
     for (const Time end = world_.clock.now() + span; world_.clock.now() < end;) world_.clock.step();
   }
 
+  // As a forecast's ledger has it: each machine reads a tile, which three others read too, and
+  // parts of its own. It announces them every second, until it has heard of them.
+  void read_inputs_within(Duration span) {
+    for (Agent* agent : world_.living()) {
+      const std::size_t host = agent->host().number;
+      for (const auto& [name, bytes] : {std::pair(fmt::format("tile{}", host / 4), kFileBytes),
+                                        std::pair(fmt::format("parts{}", host), kPartsBytes)}) {
+        const std::string key = kWatchedPrefix + name;
+        unheard_.emplace(host, key);
+        announce(*agent, key, bytes, world_.random.up_to(span));
+      }
+    }
+  }
+  bool has_heard_all_inputs() const { return unheard_.empty(); }
+
   void crash_the_last_leader() {
     world_.crash(world_.agent(leader_of(pods_of(world_).at(pods_ - 1).view).id).host(), false);
   }
@@ -53,6 +73,19 @@ class Fleet : Observer {
   }
 
  private:
+  void announce(Agent& agent, const std::string& key, std::size_t bytes, Duration delay) {
+    agent.host().store_port->after(delay, [=, this, &agent](store::StoreAccess& access) {
+      if (!unheard_.contains({agent.host().number, key})) return;
+      access.announce({{key, std::string(bytes, 'x')}});
+      announce(agent, key, bytes, 1s);
+    });
+  }
+
+  void on_input(Agent& agent, Input& input) override {
+    if (const auto* changed = std::get_if<input::StoreChanged>(&input))
+      unheard_.erase({agent.host().number, changed->entry.key});
+  }
+
   std::map<std::size_t, std::string> roles_by_host() {
     std::vector<PodView> views;
     for (PodStatus& pod : pods_of(world_)) views.push_back(std::move(pod.view));
@@ -95,6 +128,7 @@ class Fleet : Observer {
   World world_;
   std::vector<RoleCost> costs_;  // by host
   double seconds_ = 0;
+  std::set<std::pair<std::size_t, std::string>> unheard_;  // notices, by host
 };
 
 void print(std::string_view phase, const RoleCosts& costs) {
@@ -126,11 +160,16 @@ RoleReport measure_roles(std::size_t machines, std::uint64_t seed) {
   Fleet fleet(machines, seed, Pod{1});
   fleet.run_for(5s);
   report.waiting = fleet.measure(3s);
+  if (machines > kMostMachinesThatLoad) return report;
+  fleet.read_inputs_within(3s);
+  report.loading = fleet.measure(6s);
+  require(fleet.has_heard_all_inputs(), "a machine has not heard of its own inputs");
   return report;
 }
 
 void print(const RoleReport& report) {
   fmt::print("Messages and KB a second, in and out, of the busiest machine in each role:\n");
+  print("loading", report.loading);
   print("stepping", report.stepping);
   print("waiting", report.waiting);
   print("recovering", report.recovering);

@@ -23,6 +23,7 @@ struct RoleCost {
 using RoleCosts = std::map<std::string, RoleCost>;
 
 struct RoleReport {
+  RoleCosts loading;   // while all machines tell each other of the inputs that they read
   RoleCosts stepping;  // with a save of each pod
   RoleCosts waiting;   // for one pod, in a round of the job
   RoleCosts

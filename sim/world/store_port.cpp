@@ -13,9 +13,12 @@ store::StoreAccess::Options options_of(const Agent& agent, StoreId own) {
   const Member& self = agent.member();
   std::set<StoreId> ended;
   for (StoreId earlier{1}; earlier < own; earlier = earlier + 1) ended.insert(earlier);
-  return {self.id, self.address,
+  return {self.id,
+          self.address,
           store::block_of(agent.host().number, world.host_list, world.settings.shape.pod_count()),
-          false, ended};
+          false,
+          ended,
+          store::most_followers(world.settings.machines, world.settings.shape.pod_count())};
 }
 
 }  // namespace

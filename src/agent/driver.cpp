@@ -20,7 +20,6 @@
 #include "os/process/thread_time.hpp"
 #include "protocol/lifecycle/one_time_flags.hpp"
 #include "protocol/lifecycle/ownership.hpp"
-#include "protocol/membership/ring.hpp"
 #include "protocol/membership/storage_watch.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/seating.hpp"
@@ -49,6 +48,7 @@ constexpr Duration kKeeperHandover = 10s;
 constexpr Duration kTimeSlice = 100us;
 
 constexpr std::size_t kMaxPeers = 16;
+constexpr std::size_t kMostMachinesWithoutTurnWatch = 16;
 
 // The cut that halted a job has already lasted for one cut-off time.
 constexpr int kCutOffsInAnAttempt = 5;
@@ -151,15 +151,16 @@ void Driver::connect() {
   const bool is_first_run = options_.settings.has_every_disk && options_.job_directory &&
                             options_.hints.empty() && !evicted_ && !options_.is_resume_attempt &&
                             options_.ended_stores.empty();
-  control_ = options_.join.empty()
-                 ? make_memory_control(loop_, std::move(handlers))
-                 : make_etcd_control(
-                       loop_,
-                       {self_.member, options_.join, options_.hints, options_.directory,
-                        options_.key_file, loopback, options_.settings.machines,
-                        job_save_known_to(self_) > Superstep{}, options_.block,
-                        options_.ended_stores, elders(), is_first_run, !options_.archive.empty()},
-                       std::move(handlers));
+  control_ =
+      options_.join.empty()
+          ? make_memory_control(loop_, std::move(handlers))
+          : make_etcd_control(
+                loop_,
+                {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
+                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{},
+                 options_.block, options_.ended_stores, elders(), is_first_run,
+                 !options_.archive.empty(), options_.settings.shape.pod_count()},
+                std::move(handlers));
 }
 
 // A machine that was evicted looks only for the run that goes on.
@@ -274,11 +275,13 @@ void Driver::hear(StoreEntry entry) {
     if (!has_unused_flags_) drop_one_time_flags(options_.settings);
   }
   has_news_ = true;
+  has_run_ended_ |= entry.key == keys::kEnding;
   inputs_.hear(entry);
   on_input(input::StoreChanged{std::move(entry)});
 }
 
 void Driver::on_frame(Frame frame) {
+  turn_watch_.count(frame);
   if (store::is_store_letter(frame)) return control_->receive(frame);
   on_input(input::Received{std::move(frame)});
 }
@@ -336,11 +339,8 @@ void Driver::await_turn(Time due) {
   });
 }
 
-// Only where pods have rings, whose leaders note their members' silences.
 void Driver::watch_turn() {
-  const Settings& settings = options_.settings;
-  if (exit_began_ || settings.machines <= kLargestPodWithoutRing * settings.shape.pod_count())
-    return;
+  if (exit_began_ || options_.settings.machines <= kMostMachinesWithoutTurnWatch) return;
   if (auto note = turn_watch_.begin_turn(clock() - turn_.expiry(), thread_cpu_time()))
     reporter_.record(std::move(*note), self_.member.name);
 }
@@ -418,6 +418,8 @@ bool Driver::may_exit(Time now) const {
   const bool hands_over = may_go_on && (drain_was_asked_ || !signals().terminate);
   Duration linger = control_->owes_news() ? kLingerWithNews : kLinger;
   if (control_->keeps_store() && hands_over) linger = kKeeperHandover;
+  if (control_->is_needed_as_a_keeper() && !ending_ && !has_run_ended_ && !signals().ask_to_end())
+    linger = std::max(linger, options_.settings.cut_off);
   return now >= *exit_began_ + linger;
 }
 
@@ -462,6 +464,7 @@ void Driver::perform(effect::Transmit effect) {
 }
 
 void Driver::transmit(effect::Transmit effect) {
+  turn_watch_.count(effect.frame);
   network_->send(effect.address, effect.lane, std::move(effect.frame));
 }
 

@@ -117,6 +117,7 @@ class Driver {
   bool advance_is_due_ = false;
   bool has_written_all_ = false;
   bool was_abandoned_ = false;
+  bool has_run_ended_ = false;  // by the store, which a keeper still hears after its exit
   bool is_claiming_ = false;
   std::optional<Time> outbid_since_;  // for the archive
   bool has_unused_flags_ = false;

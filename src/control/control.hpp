@@ -42,6 +42,7 @@ struct ControlOptions {
 
   bool is_first_run = false;  // no other can be live, so the join hosts need not listen for one
   bool has_archive = false;   // which has a vote too, so that half of the elders are enough
+  std::size_t pods = 1;
 };
 
 struct CallingHost {
@@ -114,6 +115,8 @@ class Control {
   // Whether this machine is a member of the store now. A drained agent should wait, within its
   // notice, until it is not. At the end of a run, keepers should leave a moment after the rest.
   virtual bool keeps_store() const = 0;
+  // And without it, the chosen keepers among the members would be no quorum.
+  virtual bool is_needed_as_a_keeper() const = 0;
 
   // Whether the chosen keepers, and no others, have a vote, and on a keeper whether they all
   // answer. Until then, losing one more of them may cost the store its quorum.

@@ -24,7 +24,7 @@ class EtcdControl final : public Control {
         mailbox_(io),
         turn_(io),
         access_({self_, options.self.address, options.block, options.has_job_save,
-                 options.ended_stores},
+                 options.ended_stores, store::most_followers(options.machines, options.pods)},
                 now()),
         session_(loop_, options, session_handlers()),
         thread_([this, failed = for_agent(handlers_.failed)] { run(failed); }) {
@@ -79,6 +79,7 @@ class EtcdControl final : public Control {
   bool is_chartered() const override { return is_chartered_; }
   bool owes_news() const override { return access_.owes_news(); }
   bool keeps_store() const override { return keeps_store_; }
+  bool is_needed_as_a_keeper() const override { return is_needed_; }
   bool is_healed() const override { return is_healed_; }
   bool is_down() const override { return lacks_quorum_ || access_.is_lost(); }
   bool has_lost_keepers() const override { return access_.has_lost_keepers(); }
@@ -184,6 +185,7 @@ class EtcdControl final : public Control {
     try {
       while (loop_.run_one() > 0) {
         keeps_store_ = session_.keeps_store();
+        is_needed_ = session_.is_needed_as_a_keeper();
         is_healed_ = session_.is_healed();
         lacks_quorum_ = session_.lacks_quorum();
       }
@@ -204,6 +206,7 @@ class EtcdControl final : public Control {
   asio::io_context loop_{1};
   control::Session session_;
   std::atomic<bool> keeps_store_ = false;
+  std::atomic<bool> is_needed_ = false;
   std::atomic<bool> is_healed_ = false;
   std::atomic<bool> lacks_quorum_ = false;
   std::thread thread_;

@@ -40,6 +40,7 @@ class MemoryControl final : public Control {
   void choose_keepers(std::vector<Member>) override {}
   void close_to_newcomers() override {}
   bool keeps_store() const override { return false; }
+  bool is_needed_as_a_keeper() const override { return false; }
   bool is_healed() const override { return true; }
   bool is_down() const override { return false; }
   bool has_lost_keepers() const override { return false; }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
+#include <random>
 
 #include "control/keepers/data_folder.hpp"
 #include "control/ports.hpp"
@@ -19,6 +20,7 @@ constexpr std::size_t kMaxJoinHosts = 9;  // each of them polls all the others
 constexpr unsigned kStartsOfAnUnfitKeeper = 3;
 constexpr Duration kCallLimit = 2s;
 constexpr Duration kSearchInterval = 1s;
+constexpr std::size_t kPodsInASearch = 6;  // whose envoys call in one interval, on average
 
 unsigned overload_for(const ControlOptions& options) {
   return options.loopback_only ? overload_by_agents(options.machines) : 1;
@@ -126,6 +128,15 @@ void Session::choose_keepers(std::vector<Member> keepers) {
   if (healer_) healer_->choose(wanted_);
 }
 
+bool Session::is_needed_as_a_keeper() const {
+  if (!joined() || !keeper_.running()) return false;
+  const std::vector<std::string>& voters = own_.location->keeper_list.voters;
+  const std::size_t staying = std::ranges::count_if(wanted_, [&](const Member& keeper) {
+    return keeper.address != own_.address && std::ranges::count(voters, keeper.address) > 0;
+  });
+  return std::ranges::count(voters, own_.address) > 0 && 2 * staying <= voters.size();
+}
+
 bool Session::is_healed() const {
   return guard_ && guard_->are_all_sound() &&
          std::ranges::is_permutation(own_.location->keeper_list.voters, wanted_, {}, {},
@@ -217,10 +228,13 @@ void Session::call_on_join_hosts() {
   for (const auto& address : options_.join) call_on(address);
 }
 
-// The keepers may all have changed while this machine was frozen or cut off.
+// The keepers may all have changed while this machine was frozen or cut off. But they may only be
+// busy, and then all envoys come here at once, so those of a large job take turns.
 void Session::search_again() {
-  if (now() < last_search_ + kSearchInterval) return;
-  last_search_ = now();
+  if (now() < next_search_) return;
+  next_search_ = now() + kSearchInterval;
+  std::random_device random;
+  if (random() % options_.pods >= kPodsInASearch) return;
   for (const auto& address : options_.join) call_on(address);
   for (const auto& address : address_book_.addresses()) call_on(address);
   for (const auto& address : options_.hints) call_on(address);

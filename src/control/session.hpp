@@ -45,6 +45,7 @@ class Session {
   void choose_keepers(std::vector<Member> keepers);
   void close_to_newcomers();
   bool keeps_store() const { return keeper_.running(); }
+  bool is_needed_as_a_keeper() const;
   bool is_healed() const;
   bool lacks_quorum() const { return guard_ && guard_->lacks_quorum(); }
 
@@ -76,7 +77,7 @@ class Session {
   std::optional<QuorumGuard> guard_;
   std::map<std::string, HttpClient::Request> calls_;
   Timer next_calls_;
-  Time last_search_;
+  Time next_search_;
   unsigned failed_starts_ = 0;  // of this machine's member, since it last had a vote
 };
 

@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -80,6 +82,26 @@ def test_a_keeper_that_cannot_start_is_passed_over(start_job, with_etcd, tmp_pat
     crash([members(status, pod)[1] for pod in (0, 1)])
     status = job.wait_for(lambda now: rollbacks(now) == [2, 1])
     job.wait_for_superstep(status["superstep"] + 10)
+
+
+def test_evicted_keepers_keep_the_store_until_others_can(start_job, with_etcd, tmp_path):
+    slow = tmp_path / "slow"
+    body = f'while [ -e {slow} ]; do /bin/sleep 0.1; done\nexec {shutil.which("etcd")} "$@"'
+    options = "--shape 2x4 --local 8 --spares 2"
+    job = start_job(options, program("mixer"), tmp_path, env=with_etcd(body))
+    status = wait_until_protected(job, also=lambda now: len(spares(now)) == 2)
+    stalled = [machine for machine in members(status, 0) if machine["keeper"]][1:]
+    slow.touch()
+    for evictions, keeper in enumerate(stalled, 1):
+        os.kill(keeper["pid"], signal.SIGSTOP)
+        job.wait_for(lambda now: rollbacks(now)[0] >= evictions, "an eviction")
+    for keeper in stalled:
+        os.kill(keeper["pid"], signal.SIGCONT)
+    time.sleep(12)  # longer than a keeper stays that the store can do without
+    slow.unlink()
+    status = wait_until_protected(job, without=stalled)
+    crash(lost := members(status, 1)[:1])
+    wait_until_protected(job, without=lost)
 
 
 def test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three(

@@ -121,6 +121,12 @@ void expect_within(const RoleCosts& costs, const std::map<std::string, Rate>& bu
 
 TEST_P(Roles, KeepToTheirBudgets) {
   const RoleReport report = measure_roles(GetParam(), 1);
+  expect_within(report.loading, {{"root", {400, 550e3}},
+                                 {"leader", {400, 550e3}},
+                                 {"deputy", {600, 2000e3}},
+                                 {"keeper", {400, 1000e3}},
+                                 {"member", {600, 2000e3}},
+                                 {"spare", {30, 100e3}}});
   expect_within(report.stepping, {{"root", {550, 650e3}},
                                   {"leader", {550, 650e3}},
                                   {"deputy", {160, 70e3}},

@@ -22,7 +22,7 @@ class Followers {
 
  private:
   struct Follower {
-    Follow said;
+    Follow said;  // with the wishes that are still open
     Time spoke;
     Revision told{};
     Standing told_standing;
@@ -30,10 +30,14 @@ class Followers {
     Duration patience{};  // until it is told again
   };
 
+  std::optional<News> news_for(Follower& follower, const Standing& standing, bool is_rested);
+
   const Time& now_;
   const WatchedKeys& watched_;
   std::map<std::string, Follower> followers_;
-  Pace pace_{std::chrono::seconds(2)};
+  std::string served_last_;  // with changes
+  Pace letters_{std::chrono::seconds(2)};
+  Pace bytes_{std::chrono::milliseconds(30)};
 };
 
 }  // namespace polder::store

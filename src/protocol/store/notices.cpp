@@ -6,8 +6,10 @@ namespace polder::store {
 namespace {
 
 constexpr std::size_t kEnoughBytes = 512 << 10;
-constexpr Duration kRestAfterABatch = 25ms;
-constexpr Duration kLeastGapOfRepeats = 500ms;
+
+// After a batch that is passed on. So a keeper hears at most a hundred a second.
+constexpr Duration kLeastRest = 25ms;
+constexpr Duration kRestForEachFollower = 10ms;
 
 }  // namespace
 
@@ -28,9 +30,9 @@ Values Notices::take_batch_to_pass_on() {
   if (now_ < pace_.next()) return {};
   std::erase_if(passed_on_, [&](const auto& one) { return watched_.contains(one.first); });
   for (const auto& [key, time] : passed_on_) {
-    if (now_ < time + kLeastGapOfRepeats) waiting_.erase(key);
+    if (now_ < time + time_for_a_turn(most_followers_)) waiting_.erase(key);
   }
-  Values batch = take_batch(kRestAfterABatch);
+  Values batch = take_batch(std::max<Duration>(kLeastRest, kRestForEachFollower * most_followers_));
   bool has_a_repeat = false;
   for (const auto& [key, value] : batch)
     has_a_repeat |= !passed_on_.insert_or_assign(key, now_).second;

@@ -10,7 +10,8 @@ namespace polder::store {
 
 class Notices {
  public:
-  Notices(const Time& now, const WatchedKeys& watched) : now_(now), watched_(watched) {}
+  Notices(const Time& now, const WatchedKeys& watched, std::size_t most_followers)
+      : now_(now), watched_(watched), most_followers_(most_followers) {}
 
   void add(Values values) { waiting_.merge(values); }
   bool empty() const { return waiting_.empty(); }
@@ -25,10 +26,11 @@ class Notices {
  private:
   const Time& now_;
   const WatchedKeys& watched_;
+  std::size_t most_followers_;
   Values waiting_;
   std::map<std::string, Time> passed_on_;  // and not heard of since
   std::size_t repeats_ = 0;
-  Pace pace_{std::chrono::milliseconds(500)};
+  Pace pace_{std::chrono::seconds(1)};
 };
 
 }  // namespace polder::store

@@ -84,8 +84,8 @@ void StoreAccess::receive(const Frame& frame, Time now) {
   const bool is_ours = letter.store == store_;
   // Either side may yet come to the other's store.
   if (letter.follow && (is_ours || letter.store == StoreId{} || !has_joined_)) {
-    followers_.receive(letter.from,
-                       {is_ours ? letter.follow->heard : Revision{}, letter.follow->wish});
+    if (!is_ours) letter.follow->heard = {};
+    followers_.receive(letter.from, *letter.follow);
   }
   if (!is_ours || !has_joined_) return;
   for (Call& call : letter.calls) calls_.pass_on(letter.from, std::move(call));

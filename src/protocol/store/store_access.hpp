@@ -22,6 +22,7 @@ class StoreAccess {
     std::vector<std::string> block;
     bool has_job_save = false;
     std::set<StoreId> ended_stores;
+    std::size_t most_followers = 0;
   };
 
   struct Sealed {
@@ -101,10 +102,10 @@ class StoreAccess {
 
   WatchedKeys watched_;
   WatchedKeys offers_;  // on a keeper, which tells no follower of them
-  Uplinks uplinks_{options_.address, now_};
+  Uplinks uplinks_{options_.address, now_, options_.most_followers};
   Followers followers_{now_, watched_};
   Calls calls_{options_.id, now_};
-  Notices notices_{now_, watched_};
+  Notices notices_{now_, watched_, options_.most_followers};
   Time stores_notices_until_;  // a batch of them is under way
   Outbox outbox_;
   Output output_;

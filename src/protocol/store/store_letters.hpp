@@ -75,11 +75,10 @@ struct Standing {
 
 // Makes its sender a follower for some seconds, who is told of every change to a watched key.
 struct Follow {
-  enum class Wish : std::uint8_t { kNothing, kAnswer, kLargeNews };
-
   Revision heard{};
-  Wish wish{};
-  POLDER_FIELDS(heard, wish)
+  bool wants_answer = false;
+  bool wants_large_news = false;  // after `heard`, as soon as there is any
+  POLDER_FIELDS(heard, wants_answer, wants_large_news)
 };
 
 struct News {

@@ -20,7 +20,6 @@ constexpr Duration kMostLag = 2s;
 constexpr Duration kNextEnvoyAfter = 400ms;
 constexpr Duration kNextEnvoyAtTheStart = 2s;
 
-constexpr Duration kFirstWaitForLargeNews = 500ms;
 constexpr Duration kLongestWaitForLargeNews = 4s;
 
 }  // namespace
@@ -175,11 +174,11 @@ void Uplinks::keep_in_touch(Revision heard, Outbox& outbox) {
         !link.asked ||
         now_ - *link.asked >= (link.standing && !link.is_refused ? rest : kRepeatAfter);
     if (is_beat || (is_rested && (link.is_doubted || link.unanswered_since))) {
-      outbox[address].follow = {heard, Follow::Wish::kAnswer};
+      outbox[address].follow = {heard, true};
       link.asked = now_;
       link.unanswered_since = link.unanswered_since.value_or(now_);
     } else if (link.believed < std::min(heard, link.newest)) {
-      outbox[address].follow = {heard, Follow::Wish::kNothing};
+      outbox[address].follow = {heard};
     } else {
       continue;
     }
@@ -188,21 +187,44 @@ void Uplinks::keep_in_touch(Revision heard, Outbox& outbox) {
   ask_for_large_news(heard, outbox);
 }
 
+// Large news enters a block once. That envoy passes it to the other two, and each serves a third.
+std::optional<std::string> Uplinks::usual_source() const {
+  if (block_.size() < kEnvoys) return std::nullopt;
+  const std::size_t importer = std::hash<std::string>()(block_.front()) % kEnvoys;
+  const std::vector<std::string> sources =
+      place_ == importer ? keepers_
+                         : std::vector{block_[place_ < kEnvoys ? importer : place_ % kEnvoys]};
+  const Reach least = place_ == importer ? Reach::kKeeper : Reach::kEnvoy;
+  for (const std::string& source : sources) {
+    const auto link = links_.find(source);
+    if (link != links_.end() && reach_of(link->second) >= least) return source;
+  }
+  return std::nullopt;
+}
+
 void Uplinks::ask_for_large_news(Revision heard, Outbox& outbox) {
-  if (large_news_ && heard > large_news_->after) large_news_.reset();
+  const auto is_there = [&](const std::string& address) {
+    return links_.contains(address) && answers(links_.at(address));
+  };
+  if (large_news_ && (heard > large_news_->after || !is_there(large_news_->to)))
+    large_news_.reset();
   if (large_news_ && now_ < large_news_->overdue) return;
   std::vector<std::string> ahead;
   for (const auto& [address, link] : links_) {
     if (link.newest > heard && answers(link)) ahead.push_back(address);
   }
   if (ahead.empty()) return;
-  const std::size_t turn =
-      large_news_ ? std::ranges::upper_bound(ahead, large_news_->to) - ahead.begin() : place_;
-  const Duration patience = large_news_
-                                ? std::min(2 * large_news_->patience, kLongestWaitForLargeNews)
-                                : kFirstWaitForLargeNews;
-  large_news_ = {ahead[turn % ahead.size()], heard, now_ + patience, patience};
-  outbox[large_news_->to].follow = {heard, Follow::Wish::kLargeNews};
+  if (large_news_) {
+    const std::size_t turn = std::ranges::upper_bound(ahead, large_news_->to) - ahead.begin();
+    const Duration patience = std::min(2 * large_news_->patience, kLongestWaitForLargeNews);
+    large_news_ = {ahead[turn % ahead.size()], heard, now_ + patience, patience};
+  } else {
+    const Duration patience = time_for_a_turn(most_followers_);
+    large_news_ = {usual_source().value_or(ahead[place_ % ahead.size()]), heard, now_ + patience,
+                   patience};
+  }
+  std::optional<Follow>& follow = outbox[large_news_->to].follow;
+  follow = {heard, follow && follow->wants_answer, true};
 }
 
 Time Uplinks::next_turn(Revision heard) const {

@@ -7,6 +7,7 @@
 
 #include <set>
 
+#include "protocol/store/pace.hpp"
 #include "protocol/store/store_letters.hpp"
 #include "protocol/timer.hpp"
 
@@ -23,7 +24,8 @@ std::vector<std::string> block_of(std::size_t host_number, const std::vector<std
 
 class Uplinks {
  public:
-  Uplinks(std::string self, const Time& now) : self_(std::move(self)), now_(now) {}
+  Uplinks(std::string self, const Time& now, std::size_t most_followers)
+      : self_(std::move(self)), now_(now), most_followers_(most_followers) {}
 
   void set_block(std::vector<std::string> block);  // an empty one is ignored
   void set_keepers(std::vector<std::string> keepers);
@@ -67,10 +69,12 @@ class Uplinks {
   Reach reach_of(const Link& link) const;
   void find_envoys(bool has_joined);
   void add_keepers(std::set<std::string>& wanted, bool has_joined);
+  std::optional<std::string> usual_source() const;  // of large news, if that is of use now
   void ask_for_large_news(Revision heard, Outbox& outbox);
 
   std::string self_;
   const Time& now_;
+  std::size_t most_followers_;
   std::vector<std::string> block_;
   std::size_t place_ = 0;         // in the block, or else its size
   std::size_t envoys_ = kEnvoys;  // how many of the block are taken for envoys

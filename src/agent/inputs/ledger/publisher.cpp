@@ -127,9 +127,8 @@ void Publisher::hear(const StoreEntry& entry, const Ledger& records) {
   for (auto& [name, record] : concerned) {
     if (copies_.contains(record.digest) && !copy_with_room(record)) record.copied = false;
   }
-  const std::size_t before = size_of(concerned);
   subtract(concerned, records);
-  has_moved_ = has_moved_ || size_of(concerned) < before;
+  has_moved_ = true;
   unheard_.merge(concerned);
   const bool was_the_last = notices_.erase(entry.key) > 0 && notices_.empty();
   if (is_settled()) notices_.clear();

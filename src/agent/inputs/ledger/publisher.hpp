@@ -47,7 +47,7 @@ class Publisher {
   void hear(const StoreEntry& entry, const Ledger& records);
   void hear_of_progress(const StoreEntry& entry);
   bool is_settled() const { return unheard_.empty(); }
-  // Whether the store lacks something, and has taken none of it since the last call.
+  // Whether the store lacks something, and has taken no machine's records since the last call.
   bool take_standstill() { return !std::exchange(has_moved_, false) && !is_settled(); }
 
   // Calls `kept` if the store has it, and `contents` then does.

@@ -9,3 +9,6 @@ target_link_libraries(timekeeper PRIVATE polder::polder)
 
 add_executable(printing_sum printing_sum.c)
 target_link_libraries(printing_sum PRIVATE polder::c)
+
+add_executable(drawn_reader drawn_reader.cpp)
+target_link_libraries(drawn_reader PRIVATE polder::polder)

@@ -19,7 +19,7 @@ None was timed. All but the last were judged on paper.
 | the save names the folders that had notes | The rank that clears has written nothing, and cloned hosts have equal inodes. |
 | mark the files with an extended attribute | NFS 3 has none. |
 | the job's record has the time of its beginning | The natural home, but it changes the protocol and the stored records for a fact that only the agent uses. |
-| **each rank's save has that time** | Chosen. It is one more space of 8 bytes. |
+| **each rank's save has that time** | Chosen at first. It left a job with no save without that time, so [the record has it now](lost-notes.md). |
 
 ## The rule
 
@@ -35,8 +35,8 @@ A file from before the job is cleared as on the first host. The way back now not
 
 ## What remains
 
-- The rule reads a clock, though only to decide whether to refuse. A file server may lag by five minutes. If a host with a disk of its own lags behind the rank's first host, the files of that many first seconds pass for older than the job.
-- A save of an earlier release has no time, so each file without a note counts as unknown in that job.
+- The rule reads a clock, though only to decide whether to refuse. A file server may lag by five minutes. If a host with a disk of its own lags behind the host that began the job, the files of that many first seconds pass for older than the job.
+- A job that an earlier release began has no time, so each file without a note counts as unknown in that job.
 - A new host that got a file after the job began is refused if the way back empties that file. Nothing is lost.
 - With the notes lost, a replay cannot know which rows after the save a log of several ranks has already, so [it is refused](shared-logs.md#bytes-that-no-record-explains).
 

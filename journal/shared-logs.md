@@ -75,7 +75,7 @@ A log in which a stranger's line has been noted falls under the rules above. A r
 | keep the bytes that the replay does not write again | A row with a time in it would stay beside its replay. |
 | trust the notes unless the host has booted since | A disk may have moved to another host. |
 | trust them after no resume | Each stop would cost a log the lines that others have added meanwhile. The rules above had that flaw, and now spare a stop too. |
-| each agent seals its notes as it ends | It would end the first limit below, but a hung disk would hold up the exit. |
+| each agent seals its notes as it ends | It would guard them against a power cut just after a stop, but a hung disk would hold up the exit. [That was later done otherwise](lost-notes.md). |
 
 The price is that a stranger's line after a power cut no longer stays in the log, and that each new log costs a sync, which was not timed.
 
@@ -92,13 +92,9 @@ A calm opening costs its agent two more small writes, with no sync, and no furth
 
 ## What remains
 
-All of this is from reading, and none was reproduced.
+Four suspected ways to a doubled or displaced row have since been reproduced and mended: see [lost notes](lost-notes.md). The rest is from reading.
 
-- The notes of the supersteps that a stop has cut short are trusted, though they are not synced. A power cut just after the stop can lose them.
-- If the notes are deleted before the first job save, the log's rows pass for an earlier job's and can come twice. So they do if the rank's save does not list the log, and is of a stop or an earlier release, or older than the working directory. So they do if a power cut loses all notes on a log that is appended to by a seek, and that no save lists.
-- A rank that saves before any other has come to the log takes it for its own. If the notes are then deleted, and it is the first back, others' rows of that superstep move to the displaced copy.
-- Unrecorded rows are missed if they lie within a span that is not exact and whose own note has survived, or before a saved row that came late and before any recorded later one.
-- Unless it follows a stop, a resume needlessly refuses a log that a stranger has changed since the job began, if the job has never opened it.
+- A resume needlessly refuses a log that a stranger has changed since the job began, if the job has never opened it. The exception is a stopped job that has had no log at all.
 - Without a book, as after an upgrade or a move of the log, the cut goes by the sizes in the notes. A late saved row then moves to the displaced copy.
 - Each resumed worker reads the whole book once, and again if it finds its dead opening.
 - None of this has run on NFS, where concurrent appends are not safe for the log itself.

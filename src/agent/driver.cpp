@@ -503,8 +503,10 @@ void Driver::perform(effect::WriteCauses effect) {
 }
 
 void Driver::perform(effect::Transact effect) {
-  if (options_.archive.empty() || !effect.transaction.put.contains(keys::kPlan))
-    return transact(std::move(effect.transaction));
+  const auto plan = effect.transaction.put.find(keys::kPlan);
+  if (plan == effect.transaction.put.end()) return transact(std::move(effect.transaction));
+  inputs_.complete_plan(plan->second);
+  if (options_.archive.empty()) return transact(std::move(effect.transaction));
   if (!std::exchange(is_claiming_, true))
     disk_.claim_archive(std::bind_front(&Driver::on_claim, this, std::move(effect.transaction)));
 }

@@ -223,9 +223,9 @@ def test_going_back_keeps_a_saved_row_that_came_after_later_ones(folder):  # noq
     assert sorted(rows) == [f"r{row}" for row in rows_of(6)]
 
 
-def lose_records(folder, job, since, until):  # noqa: F811
+def lose_records(folder, job, since, until, ranks=6):  # noqa: F811
     """Nothing can be written among the notes from the first gate to the second."""
-    folder.await_gate(since)
+    folder.await_gate(since, ranks)
     [notes] = job.directory.glob(".polder-changes-*")
     away = notes.rename(notes.with_name("away"))
     notes.touch()

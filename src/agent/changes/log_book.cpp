@@ -32,7 +32,7 @@ Descriptor open_to_append(const fs::path& book) {
 }  // namespace
 
 void refuse_log_of_unknown_length(const std::string& name) {
-  throw UsageError(fmt::format(
+  throw NotesAreLost(fmt::format(
       "the job has no record of which rows of the log '{}' its save holds, so it could write some "
       "twice. If the hidden folder {}JOB was lost, put it back and resume. If not, move the log "
       "away and resume. The new one may then lack saved rows. {}",
@@ -184,25 +184,38 @@ std::vector<ByteRange> LogBook::unexplained(const std::vector<LogRecord>& known,
 
   const std::vector<Span> spans = spans_of(known, size);
   if (!spans.empty()) saved_end = std::max(saved_end, spans.front().bytes.begin);
+  std::map<std::uint64_t, std::uint64_t> saved_ends;  // by the boundaries that were passed
   for (const Span& span : spans) {
     if (is_made_again(span.opening)) {
       later_begin = std::min(later_begin, span.bytes.begin);
     } else {
       saved_end = std::max(saved_end, span.bytes.end);
+      std::uint64_t& end = saved_ends[span.opening.boundaries];
+      end = std::max(end, span.bytes.end);
     }
   }
   for (const Span& span : noted) later_begin = std::min(later_begin, span.bytes.begin);
-  if (size > held && writers(true).size() > 1 &&
-      std::ranges::max(known, {}, &LogRecord::size).size < held)
+  const std::uint64_t from = std::max(held, std::min(saved_end, later_begin));
+  const bool ends_early = size > held && writers(true).size() > 1 &&
+                          std::ranges::max(known, {}, &LogRecord::size).size < held;
+  // Among the last saved rows, which may have come after others had passed the save.
+  const auto has_late_gap = [&] {
+    const std::uint64_t begin =
+        saved_ends.size() > 1 ? std::prev(saved_ends.end(), 2)->second : spans.front().bytes.begin;
+    return !gaps_in({begin, std::min({from, saved_ends.rbegin()->second, size})}, spans).empty();
+  };
+  if (ends_early || (run_.job_facts.lacks_notes && !saved_ends.empty() && has_late_gap()))
     refuse_log_of_unknown_length(name_);
-  return gaps_in({std::max(held, std::min(saved_end, later_begin)), size}, spans);
+  return gaps_in({from, size}, spans);
 }
 
 bool LogBook::is_noted(const Span& span) const {
   return std::ranges::any_of(notebook_.notes_on(name_), [&](const auto& one) {
     const auto& [author, note] = one;
     if (author != Author{span.opening.run, static_cast<Rank>(span.opening.rank)}) return false;
-    if (span.is_open) return note.last.stretch >= span.opening.stretch;
+    // No other rank adds to a log that one holds across a boundary.
+    if (span.is_open)
+      return note.holder != Holder::kNobody && note.last.stretch >= span.opening.stretch;
     return std::pair(note.last_append.stretch, note.last_append.size_left) >
            std::pair(span.opening.stretch, span.bytes.begin);
   });
@@ -216,11 +229,16 @@ bool LogBook::has_unexplained_bytes(const SavedFile* saved) const {
   if (first_new != known.end()) size = std::min(size, first_new->size);
   known.erase(first_new, known.end());
   if (!known.empty() && known.back().run == run_.stopped) return false;
-  const auto lacks_note = [&](const Span& span) {
-    return span.bytes.begin < span.bytes.end && is_made_again(span.opening) && !is_noted(span);
+  const std::vector<Span> spans = spans_of(known, size);
+  const bool lacks_records =
+      run_.job_facts.lacks_notes || std::ranges::count(known, kNone, &LogRecord::event) > 0;
+  // A span that is not exact may hide the rows of those that are missing, as the book's end may be.
+  const auto is_in_doubt = [&](const Span& span) {
+    if (span.bytes.begin >= span.bytes.end || !is_made_again(span.opening)) return false;
+    if (span.is_open) return !is_noted(span) && may_have_written(span, spans);
+    return !is_noted(span) || (lacks_records && !span.is_exact);
   };
-  return !unexplained(known, size, saved).empty() ||
-         std::ranges::any_of(spans_of(known, size), lacks_note);
+  return !unexplained(known, size, saved).empty() || std::ranges::any_of(spans, is_in_doubt);
 }
 
 // What it takes out and what it will put back are on disk before the log changes.

@@ -72,6 +72,7 @@ OrderKeeper::OrderKeeper(asio::io_context& loop, const AgentOptions& options, Ha
                [this] {
                  for (auto& entry : notebooks_) try_writing([&] { entry.second.sync(&watch_); });
                },
+               std::bind_front(&OrderKeeper::record_fact, this),
                &watch_} {}
 
 void OrderKeeper::begin(const Plan& plan) {
@@ -90,6 +91,7 @@ void OrderKeeper::begin(const Plan& plan) {
   context_.run.resumes_a_halt = plan.resumes_a_halt;
   context_.run.stopped = follows_a_stop(plan) ? std::optional(plan.link.parent) : std::nullopt;
   context_.run.joined = FileTime::clock::now();
+  context_.run.job_facts = facts_in(plan);
 
   shadows_ = fs::weakly_canonical(options_.directory) / input_socket::kShadowsFolder;
   std::error_code left;
@@ -122,6 +124,15 @@ std::string OrderKeeper::answer(const input_socket::Question& question) {
   std::string path = worker->second.answer(question);
   if (worker->second.has_open_repeats()) close_repeats_soon();
   return path;
+}
+
+void OrderKeeper::note_stop() {
+  if (std::exchange(context_.is_stopping, true)) return;
+  for (auto& [number, worker] : workers_) worker.sync_notes();
+}
+
+void OrderKeeper::record_fact(const char* entry) {
+  if (recorded_facts_.insert(entry).second) handlers_.record(entry, {context_.run.id});
 }
 
 void OrderKeeper::note_unheard_tool(const input_socket::Request& request) {
@@ -169,6 +180,7 @@ void OrderKeeper::try_writing(const std::function<void()>& notes) try {
   notes();
 } catch (const std::system_error& error) {
   if (lacks_notes_.exchange(true)) return;
+  record_fact(kLacksNotesEntry);
   has_change_ = true;
   handlers_.hint(
       fmt::format("{}. So a crash will take all pods back to the job save", error.what()));

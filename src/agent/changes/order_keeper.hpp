@@ -32,6 +32,7 @@ class OrderKeeper {
   struct Handlers {
     std::function<void(std::string)> hint;
     std::function<void(const std::function<void()>&)> guarded;  // runs work that may fail the job
+    std::function<void(std::string name, NamedEntry)> record;
   };
 
   OrderKeeper(asio::io_context& loop, const AgentOptions& options, Handlers handlers);
@@ -40,6 +41,7 @@ class OrderKeeper {
   void admit(const Admission& admission);
   std::string answer(const input_socket::Question& question);  // as for the Listener
 
+  void note_stop();
   void note_unheard_tool(const input_socket::Request& request);  // its kIsTrapped
   void remove_notes();                                           // once the job has finished
 
@@ -50,6 +52,7 @@ class OrderKeeper {
   std::string notebook_name() const;
   Notebook& notebook_for(const std::string& name);
   void try_writing(const std::function<void()>& notes);
+  void record_fact(const char* entry);
   void close_repeats_soon();
 
   const AgentOptions& options_;
@@ -62,6 +65,7 @@ class OrderKeeper {
   WorkerChanges::Context context_;
   std::map<std::filesystem::path, Notebook> notebooks_;
   std::map<std::string, Notebook*> notebook_by_folder_;
+  std::set<std::string_view> recorded_facts_;
   std::map<Rank, std::uint32_t> numbers_;
   std::map<std::uint32_t, WorkerChanges> workers_;
   std::atomic<bool> lacks_notes_ = false;

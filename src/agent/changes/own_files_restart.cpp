@@ -14,11 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_same_file(const std::string& name, const SavedFile& saved) {
-  const std::optional<FileStamp> now = stamp_of(name);
-  return now && saved.stamp && now->is_same_file(*saved.stamp);
-}
-
 bool was_held(const Notes& notes) {
   return std::ranges::any_of(notes,
                              [](const auto& one) { return one.second.holder != Holder::kNobody; });
@@ -139,7 +134,7 @@ Fate OwnFiles::fate_of(const std::string& name, const SavedFile& saved, Use use)
       .is_short = saved.stamp && (!now || now->size < saved.size()),
       .is_long = now && now->size > saved.size(),
       .is_older = saved.stamp && (!now || now->modified < saved.stamp->modified),
-      .is_same_file = is_same_file(name, saved),
+      .is_same_file = saved.is_same_file(name),
       .fits_a_draft = !now || now->size <= kLargestShadowCopyBytes,
       .has_saved_bytes = saved.is_whole() || (appends && find_bytes(name, saved)),
       .has_notes = !notes.empty(),
@@ -206,8 +201,8 @@ void OwnFiles::visit_on_way_back(const std::string& name, Use use) {
   const bool is_state = saved.goes_on ? (saved.is_altered && (!is_noted || is_own)) ||
                                             fate_of(name, saved, Use::kContinue) != Fate::kLeft
                         : saved.changed > 0
-                            ? !is_noted && (saved.is_whole() || is_same_file(name, saved))
-                            : !is_noted && is_same_file(name, saved) && !run_.may_differ;
+                            ? !is_noted && (saved.is_whole() || saved.is_same_file(name))
+                            : !is_noted && saved.is_same_file(name) && !run_.may_differ;
   if (!is_state) return;
   awaited_.insert(name);
   // A shadow takes on its file's identity, by which Fortran knows its units.

@@ -4,6 +4,7 @@
 // does no I/O. See journal/replayed-changes.md.
 #pragma once
 
+#include "agent/changes/job_facts.hpp"
 #include "agent/changes/note.hpp"
 #include "os/files/time_stamps.hpp"
 
@@ -48,6 +49,7 @@ struct Run {
   // notes.
   std::optional<std::uint64_t> stopped;
   FileTime joined;  // by this agent, so its host has had no power cut since
+  JobFacts job_facts;
 };
 
 // A worker's process, and how far it has come.
@@ -59,7 +61,6 @@ struct Execution {
   bool is_on_way_back = false;  // to `start`, which `now` then equals
   bool is_in_loop = false;
   bool has_observed = false;  // afresh, so that it may differ from every earlier one
-  FileTime job_began;         // or long before, if the save does not say
 };
 
 enum class Verdict : std::uint8_t {

@@ -48,6 +48,11 @@ void SavedFile::capture(const std::string& path, std::uint64_t most_bytes) {
   if (!is_whole()) bytes.clear();
 }
 
+bool SavedFile::is_same_file(const std::string& path) const {
+  const std::optional<FileStamp> now = stamp_of(path);
+  return now && stamp && now->is_same_file(*stamp);
+}
+
 bool SavedFile::is_beginning_of(const std::string& path) const {
   if (!stamp) return true;
   const std::optional<FileStamp> now = fresh_stamp_of(path);

@@ -32,6 +32,7 @@ struct SavedFile {
   // Takes the file at this path, with its bytes if they are no more than so many. Pieces that have
   // not changed are shared with the last save.
   void capture(const std::string& path, std::uint64_t most_bytes);
+  bool is_same_file(const std::string& path) const;
   bool is_beginning_of(const std::string& path) const;
   void write_to(const std::string& path) const;  // in place. It must be whole
 

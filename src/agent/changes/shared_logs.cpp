@@ -55,6 +55,14 @@ const Notes& SharedLogs::fresh_notes_on(const std::string& name) const {
   return notebook_for_(name).notes_on(name);
 }
 
+void SharedLogs::record_if_shared(const std::string& name) {
+  if (has_shared_log_ || !has(name, kSeveralRanks) || !checked_for_others_.insert(name).second)
+    return;
+  has_shared_log_ = std::ranges::any_of(
+      fresh_notes_on(name), [&](const auto& one) { return one.first.rank != worker_.rank; });
+  if (has_shared_log_) record_fact_(kHasSharedLogsEntry);
+}
+
 bool SharedLogs::is_begun_anew(const std::string& name) const {
   const auto precedes_or_is_own = [&](Rank one, const Moment& then, Rank other, const Moment& now) {
     return one == other ? then.stretch <= now.stretch : precedes(run_.shape, one, then, other, now);
@@ -96,7 +104,9 @@ bool SharedLogs::is_held_beside_another(const std::string& name) const {
 }
 
 void SharedLogs::note_append(const std::string& name) {
-  if (const auto stamp = stamp_of(name); !run_.is_protected || (stamp && !stamp->is_file())) return;
+  if (const auto stamp = stamp_of(name); stamp && !stamp->is_file()) return;
+  if (!run_.job_facts.has_logs) record_fact_(kHasLogsEntry);
+  if (!run_.is_protected) return;
   join(name);
   const bool is_news = appended_.insert(name).second || renamed_.contains(name);
   if (is_news && !worker_.is_on_way_back && has(name, kRenamed) && has(name, kSeveralRanks) &&
@@ -113,6 +123,7 @@ void SharedLogs::note_rename(const std::string& name) {
 
 void SharedLogs::end_stretch(const std::function<bool(const std::string& name)>& is_held) {
   for (const std::string& name : std::exchange(appended_, {})) {
+    record_if_shared(name);
     if (is_held(name)) make(name, kHeld);
     if (has(name, kHeld) && has(name, kSeveralRanks) && is_held_beside_another(name))
       refuse(name, "one holds it open across a boundary", "close it before each boundary");

@@ -13,8 +13,13 @@ namespace polder::changes {
 class SharedLogs {
  public:
   using NotebookFor = std::function<Notebook&(const std::string& name)>;
-  SharedLogs(const Run& run, const Execution& worker, NotebookFor notebook_for)
-      : run_(run), worker_(worker), notebook_for_(std::move(notebook_for)) {}
+  using RecordFact = std::function<void(const char* entry)>;
+  SharedLogs(const Run& run, const Execution& worker, NotebookFor notebook_for,
+             RecordFact record_fact)
+      : run_(run),
+        worker_(worker),
+        notebook_for_(std::move(notebook_for)),
+        record_fact_(std::move(record_fact)) {}
 
   // Before the change, or after one that has appended by a seek, as Fortran does.
   void note_append(const std::string& name);
@@ -29,13 +34,17 @@ class SharedLogs {
   bool make(const std::string& name, const char* kind) const;  // false if it was there
   void join(const std::string& name);
   const Notes& fresh_notes_on(const std::string& name) const;
+  void record_if_shared(const std::string& name);
   bool is_begun_anew(const std::string& name) const;
   bool is_held_beside_another(const std::string& name) const;
 
   const Run& run_;
   const Execution& worker_;
   NotebookFor notebook_for_;
+  RecordFact record_fact_;
+  bool has_shared_log_ = run_.job_facts.has_shared_logs;
   std::set<std::string> joined_;
+  std::set<std::string> checked_for_others_;
   std::set<std::string> renamed_;
   std::set<std::string> appended_;  // in this stretch
 };

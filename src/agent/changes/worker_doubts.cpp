@@ -15,7 +15,7 @@ namespace polder::changes {
 namespace {
 
 // A working directory that is younger than the job is a new host's, which has got its files since.
-// A save of an earlier release does not say when the job began, so then nothing shows it.
+// An earlier release did not record when the job began, so then nothing shows it.
 bool may_have_run_here(FileTime job_began) {
   struct statx folder {};
   if (job_began == FileTime()) return false;
@@ -119,22 +119,35 @@ void WorkerChanges::record(const std::string& name,
       throw;
     }
   });
+  if (!context_.is_stopping) return;
+  unsynced_books_.add(book.path());
+  sync_notes();
 }
 
-void WorkerChanges::sync_books() {
+void WorkerChanges::make_up_for_records() {
   for (const auto& [name, opening] : std::exchange(unrecorded_, {}))
     record(name, [&, &from = opening](const LogBook& book) { book.make_up_for(from); });
+}
+
+void WorkerChanges::sync_notes() {
   context_.try_writing([&] { unsynced_books_.sync(context_.watch); });
+  context_.sync_notebooks();
 }
 
 // Before a resumed worker first adds to a file.
 void WorkerChanges::require_rows_to_be_explained(const std::string& name, Kind kind) {
   if (run_number(context_.run.id) == 1 || !explained_logs_.insert(name).second) return;
   const SavedFile* const saved = own_.pending(name);
+  const JobFacts& job = context_.run.job_facts;
+  // Another rank may have come to the file after this one took its save.
+  const auto may_be_shared = [&] {
+    return saved->is_shared || (job.has_shared_logs && saved->is_same_file(name));
+  };
+  // Only a stop is sure to have recorded a log.
   const bool needs_notes = saved != nullptr
-                               ? saved->is_shared && (saved->appends || kind == Kind::kAppend)
-                               : kind == Kind::kAppend && !context_.run.stopped &&
-                                     may_have_run_here(execution_.job_began);
+                               ? (saved->appends || kind == Kind::kAppend) && may_be_shared()
+                               : kind == Kind::kAppend && (job.has_logs || !context_.run.stopped) &&
+                                     may_have_run_here(job.began);
   if (needs_notes && size_on_disk(name) > 0 && is_unknown(name)) refuse_log_of_unknown_length(name);
   const LogBook book = book_of(name);
   if (book.has_unexplained_bytes(saved))

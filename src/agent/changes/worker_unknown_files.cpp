@@ -21,7 +21,7 @@ bool WorkerChanges::is_unknown(const std::string& name) const {
   if (!stamp || stamp->changed >= started_by_wall_ - kLongestTick) return false;
   const bool has_other_clock = is_on_a_file_server(std::filesystem::path(name).parent_path());
   return stamp->changed + (has_other_clock ? kLargestClockError : tick_of(stamp->changed)) >=
-         execution_.job_began;
+         context_.run.job_facts.began;
 }
 
 // The code before the save has run once, so such a file came after it, and must not be destroyed.

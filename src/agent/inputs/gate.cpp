@@ -19,7 +19,6 @@ namespace {
 
 constexpr std::size_t kMaxHints = 16;
 const SpaceId kOwnFiles = space_id(SpaceKind::kInputs, 1);
-const SpaceId kBeginning = space_id(SpaceKind::kInputs, 2);
 
 std::string appended(const char* variable, const std::string& item) {
   const char* before = std::getenv(variable);
@@ -61,8 +60,8 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
            posted_to(loop, std::bind_front(&Gate::fail, this)),
            posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); }),
            posted_to(loop,
-                     [this](const NamedEntry& entry) {
-                       on_input_(input::EntrySet{kAcceptedEntry, entry});
+                     [this](const std::string& name, const NamedEntry& entry) {
+                       on_input_(input::EntrySet{name, entry});
                      }),
            posted_to(loop, [this](const std::string& why) { on_input_(input::DiskFailed{why}); }),
            posted_to(loop, [this](const input::MustGoBack& cause) { on_input_(cause); })}),
@@ -106,14 +105,9 @@ void Gate::admit(to_worker::Start& start, const Status& status,
   server_.fence().note_worker_start();
   renew(status.lease);
   auto files = start.state ? start.state->extract(kOwnFiles) : Snapshot::node_type();
-  auto began = start.state ? start.state->extract(kBeginning) : Snapshot::node_type();
   if (auto admission = changes::prepare_worker(start.rank, shape_, status, variables)) {
     if (files) admission->files->put(0, std::move(files.mapped()));
-    FileTime& job_began = admission->execution.job_began;
-    if (admission->execution.start.stretch == 0) job_began = started_;
-    if (began) job_began = decode<FileTime>(chars_in(to_bytes(began.mapped().at(0).pages)));
-    kept_[start.rank] = {admission->files,
-                         {{.pages = to_blob(bytes_in(encode(job_began).header))}}};
+    files_of_ranks_[start.rank] = admission->files;
     asio::post(server_loop_, [=, this] { server_.order().admit(*admission); });
   }
   prepare(start);
@@ -128,8 +122,7 @@ void Gate::pass(Input from_workers) {
     ended->has_lapsed = !ended->success && server_.fence().has_killed();
   tell_of_changes();
   if (auto* saved = said<from_worker::Saved>(from_workers)) {
-    const auto& [queue, began] = kept_[std::get<input::WorkerSaid>(from_workers).rank];
-    if (!began.empty()) saved->state[kBeginning] = began;
+    const auto& queue = files_of_ranks_[std::get<input::WorkerSaid>(from_workers).rank];
     if (Chain files = queue ? queue->at(saved->position.ordinal()) : Chain(); !files.empty())
       saved->state[kOwnFiles] = std::move(files);
   }
@@ -207,6 +200,7 @@ void Gate::fail(const std::string& why, Server::Cause cause) {
   using enum Server::Cause;
   failure_ = {
       .message = why,
+      .awaits_mending = cause == kLostNotes,
       .may_be_local = cause == kMissingFile || (cause == kOtherVersion && !has_passed_on_a_round_)};
   for (Held& held : held_) {
     if (auto* failure = said<from_worker::Fail>(held.input)) {
@@ -240,9 +234,15 @@ void Gate::prepare(to_worker::Start& start) {
 RecordGuard Gate::record_guard() {
   return {[log = log_](const DiskRecord& record) { log->sync_for(record); },
           [log = log_](const DiskRecord& record) { log->sync(record.job, record.run); },
-          posted_to(loop_, [this](const DiskRecord&) {
-            asio::post(server_loop_, [this] { server_.note_record(); });
+          posted_to(loop_, [this](const DiskRecord& record) {
+            asio::post(server_loop_, [=, this] { server_.note_record(record); });
           })};
+}
+
+void Gate::complete_plan(std::string& encoded) const {
+  auto plan = decode<Plan>(encoded);
+  changes::note_beginning(plan, started_);
+  encoded = encode(plan).header;
 }
 
 void Gate::hear(const StoreEntry& entry) {

@@ -34,7 +34,8 @@ class Gate {
   void forget(Rank stopped);
   void tell_of_changes();  // to files, by workers. `pass` does that too
 
-  void hear(const StoreEntry& entry);  // any entry
+  void complete_plan(std::string& encoded) const;  // that this machine proposes
+  void hear(const StoreEntry& entry);              // any entry
 
   // Any thread may keep it beyond this object.
   RecordGuard record_guard();
@@ -72,8 +73,7 @@ class Gate {
   std::uint64_t audits_asked_ = 0;
   std::uint64_t audits_done_ = 0;
   Chain saved_;  // as of the last audit
-  // What each save of a rank gets: its files, and when its job began.
-  std::map<Rank, std::pair<std::shared_ptr<changes::SavedFilesQueue>, Chain>> kept_;
+  std::map<Rank, std::shared_ptr<changes::SavedFilesQueue>> files_of_ranks_;  // for their saves
   FileTime started_ = FileTime::clock::now();
   std::optional<from_worker::Fail> failure_;
   bool has_passed_on_a_round_ = false;

@@ -21,7 +21,7 @@ namespace polder::inputs {
 class Server {
  public:
   // Whether another machine might fare better.
-  enum class Cause : std::uint8_t { kRefusal, kOtherVersion, kMissingFile };
+  enum class Cause : std::uint8_t { kRefusal, kLostNotes, kOtherVersion, kMissingFile };
 
   struct Handlers {
     std::function<void()> settled;
@@ -29,7 +29,7 @@ class Server {
     // Then it never settles or answers again.
     std::function<void(std::string, Cause)> failed;
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
-    std::function<void(NamedEntry)> accepted;
+    std::function<void(std::string name, NamedEntry)> record;
     std::function<void(std::string)> disk_failed;
     std::function<void(input::MustGoBack)> must_go_back;  // nor after this
   };
@@ -49,8 +49,8 @@ class Server {
   void begin(const Plan& plan);
   void end();  // after its loop and the workers have
   void hear(const StoreEntry& entry);
-  void note_record();                   // of this run, which this machine's disk now has
-  void hurry() { publisher_.hurry(); }  // something waits for it to settle
+  void note_record(const DiskRecord& record);  // of this run, which this machine's disk now has
+  void hurry() { publisher_.hurry(); }         // something waits for it to settle
 
   // Before something that lasts: the files are still the same, and the disk has the ledger.
   void audit(Check depth);

@@ -34,7 +34,8 @@ ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) 
   return count;
 }
 
-void note_unheard_edits(int descriptor);  // before a mapping or a stream of C may write there
+// Before a stream of C writes there, or with kMapping, before a mapping may.
+void note_unheard_edits(int descriptor, int flags = 0);
 
 bool may_cut(int descriptor, off_t length);
 

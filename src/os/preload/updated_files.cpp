@@ -288,7 +288,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {
   if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (protection & PROT_WRITE) != 0) {
     lent(file, input_socket::kMapping);
-    note_unheard_edits(file);
+    note_unheard_edits(file, input_socket::kMapping);
   }
   if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
   return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)

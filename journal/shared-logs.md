@@ -82,6 +82,9 @@ The price is that a stranger's line after a power cut no longer stays in the log
 ## Costs
 
 A death between a write and its close now costs promise 4. So does one with the log open while others add to it by a command, a seek or a flushed stream of C. To leave out just the written part would need an exact span of a dead process.
+We looked, on paper, for a simple way to win that back, and found none that ends the exception. The replay could write the opening to a shadow, and leave it out if its bytes equal those of the dead span that no exact span covers.
+But a rollback ends all workers of a pod, and ranks tend to append at the same moment, so dead spans overlap and equal rows have no owner. Rows with a time in them never match either. So all pods would still go back in those cases, and the rest did not seem worth another path.
+
 A calm opening costs its agent two more small writes, with no sync, and no further question. A write to a log that was opened in this superstep costs two `lseek` calls. Neither was timed.
 
 ## Wrong guesses

@@ -152,7 +152,7 @@ void HeldFrames::write_chunks(const Draft& draft, std::span<const char> pieces) 
     for (const auto& [label, bytes] : chunks[at].second) {
       std::vector<float> part(label.cells.size());
       store_.unpack(bytes, part);
-      copy_overlap({part.data(), label.cells}, whole);
+      copy_overlap(Plane<float>{part.data(), label.cells}, whole);
     }
     draft.write_in_frames(fmt::format("{}/{}.{}.{}", kFrameLayer, number / in_a_frame_,
                                       number % in_a_frame_ / across_, number % across_),

@@ -57,12 +57,6 @@ FinalCells final_cells(const GroundView& ground, const WaterView& water, const P
           peaks.peak_height,   breached_bed};
 }
 
-void copy_overlap(const Plane<const float>& from, const Plane<float>& to) {
-  const Window cells = from.window & to.window;
-  for (Index row = cells.top; row < cells.bottom; ++row)
-    std::copy_n(from.at(row, cells.left), cells.columns(), to.at(row, cells.left));
-}
-
 std::uint64_t new_draft_number() {
   std::random_device random;
   return std::uint64_t{random()} << 32 | random();

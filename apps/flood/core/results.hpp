@@ -117,8 +117,6 @@ FinalCells final_cells(const GroundView& ground, const WaterView& water, const P
 // Marks walls, and in the arrival time also cells that it never reached.
 inline constexpr float kNoData = -9999;
 
-void copy_overlap(const Plane<const float>& from, const Plane<float>& to);
-
 // Names within a Zarr store, and contents, in the order in which to write them.
 using StoreFiles = std::vector<std::pair<std::string, std::string>>;
 

@@ -98,4 +98,11 @@ struct Plane {
   operator Plane<const T>() const requires(!std::is_const_v<T>) { return {data, window, stride}; }
 };
 
+template <class From, class To>
+void copy_overlap(const Plane<From>& from, const Plane<To>& to) {
+  const Window cells = from.window & to.window;
+  for (Index row = cells.top; row < cells.bottom; ++row)
+    std::copy_n(from.at(row, cells.left), cells.columns(), to.at(row, cells.left));
+}
+
 }  // namespace flood

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/parallel.hpp"
 #include "input/fingerprint.hpp"
 
 namespace flood {
@@ -15,9 +16,7 @@ constexpr Index kLeastRows = 16;
 constexpr Index kColumnsPerRow = 16;
 constexpr std::size_t kMostBlocks = 1 << 16;
 
-std::vector<double> cut_out(const std::vector<double>& values, const Window& of,
-                            const Window& part) {
-  const Plane<const double> plane{values.data(), of};
+std::vector<double> cut_out(const Plane<const double>& plane, const Window& part) {
   std::vector<double> cells;
   cells.reserve(part.size());
   for (Index row = part.top; row < part.bottom; ++row) {
@@ -64,34 +63,39 @@ std::vector<double> CheckedBlocks::sample(const Window& window, const Window& gr
 
 std::vector<double> CheckedBlocks::read(const Window& window, const Window& grid,
                                         const Decode& decode) {
-  if ((window & held_) != window) load(window, grid, decode);
-  std::vector<double> cells =
-      window == held_ ? std::move(values_) : cut_out(values_, held_, window);
-  if (2 * window.size() > held_.size()) {
-    held_ = {};
-    values_ = std::vector<double>();
+  const Index rows = block_rows(grid);
+  std::vector<double> cells(window.size());
+  const Plane<double> asked{cells.data(), window};
+  Window lacking;
+  for (const Window& block : tiles_of(blocks_over(window, grid), rows, rows * kColumnsPerRow)) {
+    if (!kept_->copy(block, asked)) lacking = lacking | block;
   }
+  if (lacking.empty()) return cells;
+  std::vector<double> values = decode(lacking);
+  const Plane<const double> decoded{values.data(), lacking};
+  check(decoded, grid, window);
+  if (lacking == window) return values;
+  copy_overlap(decoded, asked);
   return cells;
 }
 
-void CheckedBlocks::load(const Window& window, const Window& grid, const Decode& decode) {
+// It keeps those that have more cells than were asked for.
+void CheckedBlocks::check(const Plane<const double>& blocks, const Window& grid,
+                          const Window& asked) const {
   const Index rows = block_rows(grid);
-  const Index columns = rows * kColumnsPerRow;
-  const Window blocks = blocks_over(window, grid);
-  held_ = {};
-  values_ = decode(blocks);
-  for (Index top = blocks.top; top < blocks.bottom; top += rows) {
+  for (const Window& row : tiles_of(blocks.window, rows, grid.columns())) {
+    const std::vector<Window> windows = tiles_of(row, rows, rows * kColumnsPerRow);
     std::vector<std::vector<double>> contents;
     std::vector<polder::InputInParts::Part> parts;
-    for (Index left = blocks.left; left < blocks.right; left += columns) {
-      const Window block = blocks & Window{top, left, top + rows, left + columns};
-      contents.push_back(cut_out(values_, blocks, block));
-      parts.push_back({first_number(block) + top * grid.columns() + left,
-                       std::as_bytes(std::span(contents.back()))});
+    for (const Window& block : windows) {
+      parts.push_back({first_number(block) + block.top * grid.columns() + block.left,
+                       std::as_bytes(std::span(contents.emplace_back(cut_out(blocks, block))))});
     }
     input_.check(parts);
+    for (std::size_t at = 0; at < windows.size(); ++at) {
+      if ((windows[at] & asked) != windows[at]) kept_->keep(windows[at], std::move(contents[at]));
+    }
   }
-  held_ = blocks;
 }
 
 }  // namespace flood

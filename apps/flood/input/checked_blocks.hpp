@@ -1,11 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <polder/input.hpp>
 #include <string>
 #include <vector>
 
-#include "core/window.hpp"
+#include "input/kept_blocks.hpp"
 
 namespace flood {
 
@@ -30,15 +31,14 @@ class CheckedBlocks {
   std::vector<double> sample(const Window& window, const Window& grid, const Decode& decode);
 
  private:
-  void load(const Window& window, const Window& grid, const Decode& decode);
+  void check(const Plane<const double>& blocks, const Window& grid, const Window& asked) const;
 
   std::uint64_t first_number(const Window& cells) const;
 
   polder::InputInParts input_;
   std::function<bool(const Window&)> is_new_;
   std::uint64_t first_number_;
-  Window held_;  // whole blocks, since the next window often lies in the same ones
-  std::vector<double> values_;
+  std::shared_ptr<const KeptBlocks> kept_ = std::make_shared<KeptBlocks>();  // with its copies
 };
 
 }  // namespace flood

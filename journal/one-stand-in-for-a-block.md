@@ -41,7 +41,7 @@ After one round of all routes, a silent node is called only directly, at gaps th
 Long gaps alone would be wrong: after an outage of its own network, the launcher must hear of its hosts before the cut-off time is over. So while a stand-in hears no host at all, one of its links calls every 3 s, and the first answer wakes the rest.
 
 One step for a whole block was not built. srun sends one standard input to all tasks, so a dead node might hold up its block, and a lost hub could not be replaced inside the step. It needs a channel of its own to each node.
-**So a start still takes up to three steps for each node, and an automatic resume or an attach one.** Two of the three are surveys, for ports and, with spares, for a save. They could be one.
+**So a start still takes up to three steps for each node, and an automatic resume or an attach one.** Two of the three are surveys, for ports and, with spares, for a save. [One Slurm step for a block](one-step-for-a-block.md) has since ended that.
 
 ## Sleep
 

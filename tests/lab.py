@@ -163,15 +163,17 @@ def open_lab(folder, names, kind=Lab):
         yield lab
 
 
-def stand_in_of(job, machine):
-    """The process on the head node that represents an entry of the status's "machines"."""
-    wanted = f"\0--dir={machine['dir']}\0"
+def process_with(job, *arguments):
     for pid in job.processes():
         with contextlib.suppress(OSError):
-            command = Path(f"/proc/{pid}/cmdline").read_text()
-            if "\0stand-in\0" in command and wanted in command:
+            if set(arguments) <= set(Path(f"/proc/{pid}/cmdline").read_text().split("\0")):
                 return pid
-    raise LookupError(wanted)
+    raise LookupError(arguments)
+
+
+def stand_in_of(job, machine):
+    """The process on the head node that represents an entry of the status's "machines"."""
+    return process_with(job, "stand-in", f"--dir={machine['dir']}")
 
 
 class Ssh:

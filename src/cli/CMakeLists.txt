@@ -9,7 +9,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(polder_cli STATIC ${sources})
 target_include_directories(polder_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(polder_cli PUBLIC polder_agent CLI11::CLI11 PRIVATE PkgConfig::httplib)
+target_link_libraries(polder_cli PUBLIC polder_agent CLI11::CLI11 PRIVATE PkgConfig::httplib OpenSSL::SSL)
 
 add_executable(polder_command main.cpp)
 set_target_properties(polder_command PROPERTIES OUTPUT_NAME polder)

@@ -9,7 +9,9 @@
 #include "cli/path_options.hpp"
 #include "cli/remote/added_hosts.hpp"
 #include "cli/remote/transport/hub.hpp"
+#include "cli/remote/transport/porter.hpp"
 #include "cli/remote/transport/relay.hpp"
+#include "cli/remote/transport/slurm_trunk.hpp"
 #include "cli/remote/transport/stand_in.hpp"
 #include "cli/remote/transport/trunk.hpp"
 #include "cli/terminal.hpp"
@@ -103,6 +105,10 @@ int dispatch(int count, char** words) {
   stand_in.add_option("--dir", folders)->required();
   CLI::App& trunk = *app.add_subcommand("trunk")->group("");
   CLI::App& hub = *app.add_subcommand("hub")->group("");
+  CLI::App& slurm_trunk = *app.add_subcommand("slurm-trunk")->group("");
+  std::string block;
+  slurm_trunk.add_option("block", block)->required();
+  CLI::App& porter = *app.add_subcommand("porter")->group("");
   CLI::App& relay = *app.add_subcommand("relay")->group("");
   CLI::App& fuse = *app.add_subcommand("fuse")->group("");  // of an agent
 
@@ -139,6 +145,8 @@ int dispatch(int count, char** words) {
   if (stand_in) return remote::run_stand_in(folders);
   if (trunk && !run_options.program.empty()) return remote::run_trunk(run_options.program);
   if (hub) return remote::run_hub();
+  if (slurm_trunk) return remote::run_slurm_trunk(block);
+  if (porter) return remote::run_porter();
   if (relay) return remote::run_relay();
   if (fuse) return run_fuse();
   if (keygen) {

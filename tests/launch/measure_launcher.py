@@ -96,7 +96,7 @@ def test_steps(lab, start_job, ticker):
         return int(re.findall(r"REQUEST_JOB_STEP_CREATE.*?count:(\d+)", figures)[0])
 
     salloc = [*lab.on(HEAD), "salloc", f"--nodes={nodes}", "--no-kill"]
-    options = f"--shape {nodes - len(lost)} --spares {len(lost)} --logins 2 --dead-after 10"
+    options = f"--shape {nodes - len(lost)} --spares {len(lost)} --dead-after 10"
     job = start_job(options, *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc)
     job.wait_for(shows_all(nodes))
     counts = [requests()]

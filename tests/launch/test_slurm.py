@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import HEAD, stand_in_of, start_slurm
+from lab import HEAD, process_with, stand_in_of, start_slurm
 from local_cluster import program, wait_until
 from scripted import PYTHON_ENV, script
 
@@ -136,23 +136,28 @@ def test_an_agent_keeps_its_step_when_its_connection_is_lost(
         "--shape 3", *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc
     )
     status = job.wait_for_superstep(2)
-    before = set(sorted(steps())[-3:])  # earlier ones have looked for free ports, and may linger
+    before = steps()
     victim = next(machine for machine in status["machines"] if not machine["root"])
+    os.kill(process_with(job, "slurm-trunk"), signal.SIGKILL)
     os.kill(stand_in_of(job, victim), signal.SIGKILL)
     wait_until(lambda: max(steps()) > max(before), "another relay")
-    job.wait_for_superstep(job.status()["superstep"] + 10)
+    status = job.wait_for_superstep(job.status()["superstep"] + 20)
     parent = lab.run(victim["host"], "ps", "-o", "ppid=", "-p", victim["pid"]).strip()
     assert lab.run(victim["host"], "ps", "-ww", "-o", "args=", "-p", parent).endswith(" relay\n")
-    assert before < steps()
+    assert max(before) in steps()
+    assert status["pods"][0]["rollbacks"] == 0
     assert ticker.finish(job) == ticker.LINES
 
 
-def test_an_agent_outlives_its_srun(lab, slurm, start_job, ticker):
+def test_an_agent_behind_a_firewall_has_a_step_of_its_own_and_outlives_its_srun(
+    lab, slurm, start_job, ticker
+):
+    lab.run("b", *"iptables -A INPUT -s 10.91.0.1 -p tcp --syn --dport 32768: -j DROP".split())
     salloc = [*lab.on(HEAD), "salloc", "--nodes=3"]
     job = start_job(
         "--shape 3", *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc
     )
-    victim = next(m for m in job.wait_for_superstep(2)["machines"] if not m["root"])
+    victim = next(m for m in job.wait_for_superstep(2)["machines"] if m["host"] == "b")
     stand_in = stand_in_of(job, victim)
     os.kill(int(Path(f"/proc/{stand_in}/task/{stand_in}/children").read_text()), signal.SIGKILL)
     status = job.wait_for_superstep(job.status()["superstep"] + 20)

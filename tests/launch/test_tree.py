@@ -1,4 +1,4 @@
-"""A launch through hubs, with real sshd and real Slurm."""
+"""A launch through hubs, with real sshd."""
 
 import os
 import re
@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from lab import HEAD, Ssh, start_slurm
+from lab import HEAD, Ssh
 
 
 def logged_in_from(lab, host):
@@ -71,18 +71,3 @@ def test_a_hosts_agents_share_one_login_and_need_not_know_the_hosts_names(lab, l
     job.wait_for(shows_all(6))
     assert logged_in_from(lab, HEAD) == [2, 3, 4]
     check_finish(lab, job, ticker, 6)
-
-
-@pytest.mark.parametrize("host_letters", ["abcdef"])
-def test_slurms_steps_outlive_the_node_of_their_hub(lab, start_job, ticker):
-    slurm, salloc = start_slurm(lab), [*lab.on(HEAD), "salloc", "--nodes=6", "--no-kill"]
-    options = "--shape 5 --spares 1 --logins 2 --collect results"
-    job = start_job(options, *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc)
-    before = {each["host"]: each["pid"] for each in job.wait_for(shows_all(6))["machines"]}
-    assert "--nodelist=f" in lab.run("d", "ps", "-eww", "-o", "args")
-
-    lab.power_off("d")
-    job.wait_for(lambda _: "--nodelist=f" in lab.run("e", "ps", "-eww", "-o", "args"), "a hub")
-    after = {each["host"]: each["pid"] for each in job.wait_for(shows_all(5))["machines"]}
-    assert after.items() < before.items()
-    check_finish(lab, job, ticker, 5)

@@ -186,7 +186,8 @@ void add_host_flags(CLI::App& app, RunOptions& options) {
       ->type_name("COMMAND")
       ->needs("--hosts");
   app.add_option("--logins", options.logins,
-                 "Log in to so many hosts, and from there to the rest (default 64)")
+                 "Log in to so many hosts, and from there to the rest (default 64). Under "
+                 "Slurm, start so many steps (default: one for 64 nodes)")
       ->type_name("N")
       ->check(between(1, 1e6));
   app.add_option("--network", options.network, "For the job's traffic, as in ib0 or 10.2.0.0/16")

@@ -10,6 +10,7 @@
 
 #include "cli/remote/inquiry.hpp"
 #include "cli/remote/launch_record.hpp"
+#include "cli/remote/slurm.hpp"
 #include "cli/remote/transport/named_socket.hpp"
 #include "cli/remote/transport/wire.hpp"
 #include "cli/status/job_status.hpp"
@@ -26,14 +27,6 @@ constexpr Duration kAnswerTime = 60s;
 constexpr Duration kLookGap = 200ms;
 
 std::string desk_name(const std::string& run) { return "polder-launcher-" + run; }
-
-std::optional<std::string> await_message(Wire& wire, Duration patience) {
-  for (const Time deadline = Time::clock::now() + patience;
-       !wire.is_closed() && Time::clock::now() < deadline;) {
-    for (std::string& message : wire.receive(kLookGap).messages) return std::move(message);
-  }
-  return std::nullopt;
-}
 
 Descriptor call_desk(const LaunchRecord& record, const fs::path& directory) {
   Descriptor socket = connect_to(desk_name(record.dispatch.common.run));
@@ -54,8 +47,9 @@ std::vector<Host> hosts_named(const std::vector<std::string>& words) {
 }
 
 // So that the job gets all of them or none.
-void try_out(std::vector<Host>& hosts, const RunOptions& options, const Order& order) {
-  Fleet fleet;
+void try_out(std::vector<Host>& hosts, const RunOptions& options, const LaunchRecord& record) {
+  const Order& order = record.dispatch.common;
+  Fleet fleet{.uses_slurm = record.fleet.uses_slurm};
   for (const Host& host : hosts) fleet.slots.push_back({host});
   const Survey survey = ask_hosts(options, fleet,
                                   {.program = order.program,
@@ -63,7 +57,7 @@ void try_out(std::vector<Host>& hosts, const RunOptions& options, const Order& o
                                    .working_directory = order.working_directory});
   for (Host& host : hosts) {
     if (survey.addresses.contains(host.name)) {
-      host.address = survey.addresses.at(host.name);
+      if (!options.network.empty()) host.address = survey.addresses.at(host.name);
       continue;
     }
     std::string why = "it does not answer";
@@ -95,19 +89,17 @@ int add_hosts(const fs::path& directory, const std::vector<std::string>& words) 
   std::signal(SIGPIPE, SIG_IGN);
   std::vector<Host> hosts = hosts_named(words);
   const LaunchRecord record = read_launch(directory);
-  if (record.fleet.uses_slurm)
-    throw UsageError(
-        "under Slurm a job has all the nodes of its allocation, and can get no others");
   if (record.fleet.is_lone)
     throw UsageError("a job of one machine cannot use spares. Stop it, and resume on more hosts");
   call_desk(record, directory);
   const RunOptions options = enter_launch(record, directory);
-  try_out(hosts, options, record.dispatch.common);
+  if (record.fleet.uses_slurm) find_in_allocations(hosts);
+  try_out(hosts, options, record);
 
   const Descriptor socket = call_desk(record, options.directory);
   Wire wire(socket.get(), socket.get());
   wire.send(hosts);
-  const std::optional<std::string> answer = await_message(wire, kAnswerTime);
+  const std::optional<std::string> answer = wire.await_message(kAnswerTime);
   if (!answer) {
     terminal().say("the launcher did not answer. `polder status` shows whether it took the hosts");
     return exit_status(Outcome::kUnknown);
@@ -123,9 +115,12 @@ int add_hosts(const fs::path& directory, const std::vector<std::string>& words) 
                     fmt::join(late, ", ")));
     return exit_status(Outcome::kUnknown);
   }
-  terminal().say(
-      fmt::format("added {}. Add the same to {}, since a later `polder run` may need saves there",
-                  fmt::join(names, ", "), options.host_file.string()));
+  std::string news = fmt::format("added {}", fmt::join(names, ", "));
+  if (!record.fleet.uses_slurm) {
+    news += fmt::format(". Add the same to {}, since a later `polder run` may need saves there",
+                        options.host_file.string());
+  }
+  terminal().say(news);
   return 0;
 }
 
@@ -137,7 +132,7 @@ void HostDesk::serve(const std::function<void(const std::vector<Host>&)>& add) c
   const Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!own_peer_of(socket)) return;
   Wire wire(socket.get(), socket.get());
-  const std::optional<std::string> request = await_message(wire, kRequestTime);
+  const std::optional<std::string> request = wire.await_message(kRequestTime);
   if (!request) return;
   std::string refusal;
   try {

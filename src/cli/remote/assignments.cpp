@@ -141,7 +141,8 @@ Assignments::~Assignments() {
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
   Assignment assignment{host.name,        tree_.routes_to(host.name), dispatch_.common,
-                        options_.archive, fleet_.uses_slurm,          settings.cut_off};
+                        options_.archive, fleet_.uses_slurm,          settings.cut_off,
+                        host.slurm_job};
   Order& order = assignment.order;
   order.name = slot.name;
   order.host = host.name;

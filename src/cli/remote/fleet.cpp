@@ -144,14 +144,17 @@ bool give_agents_to(Fleet& fleet, const std::string& host, std::size_t count) {
 std::vector<std::size_t> add_spare_hosts(Fleet& fleet, const std::vector<remote::Host>& hosts) {
   std::vector<AgentSlot> slots = fleet.slots;
   std::vector<std::size_t> added;
-  for (const remote::Host& host : hosts) {
+  for (remote::Host host : hosts) {
+    if (fleet.ignores_racks) host.rack.clear();
     const auto is_there = [&](const AgentSlot& slot) { return slot.host.name == host.name; };
     if (std::ranges::none_of(slots, is_there))
       slots.push_back({host, host.name, 0, slots.front().workers_on_host, true});
     const std::size_t before = added.size();
     for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-      if (is_there(slots[slot]) && std::exchange(slots[slot].is_drained, false))
+      if (is_there(slots[slot]) && std::exchange(slots[slot].is_drained, false)) {
+        if (fleet.uses_slurm) slots[slot].host = host;  // it may be in another allocation by now
         added.push_back(slot);
+      }
     }
     if (added.size() == before) throw UsageError(host.name + " is one of the job's hosts already");
   }

@@ -18,10 +18,12 @@ struct Host {
   std::optional<unsigned> gpus;   // for its Slurm steps to ask for
   std::optional<unsigned> part;   // of a heterogeneous Slurm job
   std::string rack;               // or zone. Empty if it is a failure domain by itself
+  std::string slurm_address;      // how Slurm reaches it
+  std::string slurm_job;          // that holds it, if that is not the launcher's
 
   const std::string& domain() const { return rack.empty() ? name : rack; }
   bool operator==(const Host&) const = default;
-  POLDER_FIELDS(name, user, slots, address, gpus, part, rack)
+  POLDER_FIELDS(name, user, slots, address, gpus, part, rack, slurm_address, slurm_job)
 };
 
 std::vector<std::string> words_of(const std::string& text);

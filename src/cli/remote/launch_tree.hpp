@@ -1,5 +1,5 @@
 // Who logs in to whom. The hosts are cut into blocks. The launching machine logs in to one host of
-// each, its hub, and that to the others.
+// each, its hub, and that to the others. Under Slurm, each block has one step.
 #pragma once
 
 #include <map>
@@ -19,16 +19,19 @@ class LaunchTree {
   std::vector<Route> routes_to(const std::string& host) const;
 
  private:
-  Words login(std::size_t host, std::string_view command) const;
+  void share_out_steps(const Fleet& fleet, std::size_t most_nodes);
+  std::vector<Route> routes_over_slurm(const Host& node) const;
   Route through(std::size_t hub, std::size_t host) const;
 
   std::string ssh_;
   bool uses_slurm_;
-  std::string name_;  // that no other launch has
+  std::string name_;
   std::vector<Host> hosts_;
   std::vector<std::size_t> agents_;  // by host
   std::map<std::string, std::size_t> places_;
   std::size_t block_size_;
+  std::vector<std::vector<Host>> steps_;
+  std::map<std::string, std::size_t> step_of_;
 };
 
 }  // namespace polder::remote

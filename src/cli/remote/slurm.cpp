@@ -1,8 +1,10 @@
 #include "cli/remote/slurm.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 #include <regex>
 
@@ -56,19 +58,28 @@ std::vector<JobPart> parts_of_job() {
   return parts;
 }
 
-// Empty if Slurm cannot tell, or if the job is not running.
-std::set<std::string> allocated_nodes() try {
+// Of that job, or else of this process's. None if Slurm cannot tell, or if ours is not running.
+Nodes allocated_nodes(const std::string& other_job) try {
   std::set<std::string> nodes;
+  const auto add = [&](const std::string& list) {
+    std::ranges::copy(names_in(list), std::inserter(nodes, nodes.end()));
+  };
+  if (!other_job.empty()) {  // scontrol forgets a job soon after its end
+    for (const std::string& line : output_of({"squeue", "--me", "-h", "-tR,S", "-o%A %N"})) {
+      if (line.starts_with(other_job + ' ')) add(words_of(line).back());
+    }
+    return nodes;
+  }
   for (const JobPart& part : parts_of_job()) {
     const char* number = part.variable("SLURM_JOB_ID");
-    if (!number) return {};
+    if (!number) return std::nullopt;
     auto job = fields_of_job(number);
-    if (job["JobState"] != "RUNNING") return {};
-    std::ranges::copy(names_in(job["NodeList"]), std::inserter(nodes, nodes.end()));
+    if (job["JobState"] != "RUNNING") return std::nullopt;
+    add(job["NodeList"]);
   }
   return nodes;
 } catch (const std::runtime_error&) {
-  return {};
+  return std::nullopt;
 }
 
 // A step that asks for no GPUs takes over the job's request. One for the whole job fits on no
@@ -108,25 +119,45 @@ std::map<std::string, std::string> racks_by_node() try {
   return {};
 }
 
-std::vector<Host> hosts_of(const JobPart& part) {
-  const char* list = part.variable("SLURM_JOB_NODELIST");
-  if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
+// A node that has failed is no longer in the allocation, but it is still in its variables.
+std::vector<Host> working_nodes(const std::string& list) {
   std::vector<Host> hosts;
   for (const std::string& line :
        output_of({"scontrol", "--all", "--oneliner", "show", "node", list})) {
     auto fields = fields_of(line);
-    // A node that has failed is no longer in the allocation, but it is still in the variable.
-    if (fields.contains("NodeName") && !fields["State"].starts_with("DOWN")) {
-      hosts.push_back(
-          {.name = fields["NodeName"], .address = fields["NodeAddr"], .part = part.place});
-    }
+    if (!fields.contains("NodeName") || fields["State"].starts_with("DOWN")) continue;
+    const std::string& address = fields["NodeAddr"];
+    hosts.push_back({.name = fields["NodeName"], .address = address, .slurm_address = address});
   }
   if (hosts.empty()) throw UsageError(fmt::format("Slurm has no working node among {}", list));
+  return hosts;
+}
+
+std::vector<Host> hosts_of(const JobPart& part) {
+  const char* list = part.variable("SLURM_JOB_NODELIST");
+  if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
+  std::vector<Host> hosts = working_nodes(list);
   const std::map<std::string, unsigned> gpus = gpus_by_node(part);
   for (Host& host : hosts) {
+    host.part = part.place;
     if (gpus.contains(host.name)) host.gpus = gpus.at(host.name);
   }
   return hosts;
+}
+
+// A node that lies in an allocation of this user's other than ours.
+Host borrowed_node(const std::string& name) {
+  const std::vector<std::string> jobs =
+      output_of({"squeue", "--me", "-h", "-tR", "-o%A", "--nodelist=" + name});
+  if (jobs.size() != 1) {
+    throw UsageError(fmt::format(
+        "{} of your running Slurm jobs have {}, and exactly one must. Get nodes with `salloc "
+        "--no-shell --no-kill --exclusive`. No host was added",
+        jobs.size(), name));
+  }
+  Host node = working_nodes(name).front();
+  node.slurm_job = jobs.front();
+  return node;
 }
 
 }  // namespace
@@ -143,19 +174,43 @@ std::vector<Host> slurm_hosts() {
   return hosts;
 }
 
+void find_in_allocations(std::vector<Host>& hosts) {
+  const std::vector<Host> own = slurm_hosts();
+  const std::set<std::string> held = allocated_nodes({}).value_or(std::set<std::string>());
+  std::map<std::string, std::string> racks = racks_by_node();
+  for (Host& host : hosts) {
+    const auto known = std::ranges::find(own, host.name, &Host::name);
+    const std::string rack = host.rack.empty() ? racks[host.name] : host.rack;
+    host = !held.contains(host.name) ? borrowed_node(host.name)
+           : known != own.end()      ? *known
+                                     : working_nodes(host.name).front();
+    host.rack = rack;
+  }
+}
+
+void drop_lost_nodes(std::vector<Host>& block) {
+  if (const Nodes held = allocated_nodes(block.front().slurm_job))
+    std::erase_if(block, [&](const Host& node) { return !held->contains(node.name); });
+}
+
 bool Allocation::has_lost(const std::string& node) {
   if (answer_.valid() && answer_.wait_for(Duration()) == std::future_status::ready) {
     nodes_ = answer_.get();
     question_due_ = Time::clock::now() + kQuestionGap;
   }
-  if (!nodes_.empty() && !nodes_.contains(node)) return true;
+  if (nodes_ && !nodes_->contains(node)) return true;
   if (!answer_.valid() && Time::clock::now() >= question_due_)
-    answer_ = std::async(std::launch::async, allocated_nodes);
+    answer_ = std::async(std::launch::async, allocated_nodes, other_job_);
   return false;
 }
 
-// A step for each agent, so that the loss of a node ends no step but its own.
-std::vector<std::string> polder_over_slurm(const Host& host, std::string_view subcommand) {
+bool can_share_a_step(const Host& one, const Host& other) {
+  return one.slurm_job == other.slurm_job && one.part == other.part && one.gpus == other.gpus;
+}
+
+std::vector<std::string> polder_over_slurm(std::span<const Host> nodes,
+                                           std::string_view subcommand) {
+  const Host& host = nodes.front();
   // These are meant for the user's own steps. They would send the relay's messages to a file, label
   // them or echo them through a terminal, or keep the agent from the whole node and its GPUs.
   std::vector<std::string> command = words_of(
@@ -163,19 +218,34 @@ std::vector<std::string> polder_over_slurm(const Host& host, std::string_view su
       "-u SRUN_ERROR -u SLURM_UNBUFFEREDIO -u SLURM_LABELIO -u SLURM_EXACT -u SLURM_EXCLUSIVE "
       "-u SRUN_CPUS_PER_TASK -u SLURM_GPUS -u SLURM_GPUS_PER_TASK "
       "-u SLURM_GPU_BIND -u SLURM_NTASKS_PER_GPU");
-  if (const char* node = std::getenv("SLURMD_NODENAME"))
+  if (!host.slurm_job.empty()) {
+    static const std::regex kOfAllocation("SLURM_(?!CONF|ARRAY_|SUBMIT_).*");
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      const std::string name(*entry, std::strcspn(*entry, "="));
+      if (std::regex_match(name, kOfAllocation) || name == kScriptNode)
+        command.insert(command.end(), {"-u", name});
+    }
+  } else if (const char* node = std::getenv("SLURMD_NODENAME")) {
     command.push_back(fmt::format("{}={}", kScriptNode, node));
-  command.insert(command.end(),
-                 {"srun", "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap", "--whole",
-                  "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=polder"});
+  }
+  // Whatever befalls one node must end no task on another.
+  const std::vector<std::string> srun = words_of(fmt::format(
+      "SLURM_OOM_KILL_STEP=0 srun --no-kill --kill-on-bad-exit=0 --wait=0 --nodes={0} --ntasks={0} "
+      "--ntasks-per-node=1 --overlap --whole --cpu-bind=none --mpi=none --export=ALL "
+      "--job-name=polder",
+      nodes.size()));
+  command.insert(command.end(), srun.begin(), srun.end());
+  if (!host.slurm_job.empty()) command.push_back("--jobid=" + host.slurm_job);
   if (host.part) command.push_back(fmt::format("--het-group={}", *host.part));
-  if (host.gpus) command.push_back(fmt::format("--gpus={}", *host.gpus));
-  command.insert(command.end(),
-                 {"--nodelist=" + host.name, own_program(), std::string(subcommand)});
+  if (host.gpus) command.push_back(fmt::format("--gpus-per-node={}", *host.gpus));
+  std::vector<std::string> names;
+  std::ranges::transform(nodes, std::back_inserter(names), &Host::name);
+  command.insert(command.end(), {fmt::format("--nodelist={}", fmt::join(names, ",")), own_program(),
+                                 std::string(subcommand)});
   return command;
 }
 
-bool is_allocation_running() { return !allocated_nodes().empty(); }
+bool is_allocation_running() { return allocated_nodes({}).has_value(); }
 
 void release_for_lost_script(bool may_requeue) {
   if (const char* node = std::getenv("SLURMD_NODENAME")) ::setenv(kScriptNode, node, 1);

@@ -36,6 +36,11 @@ TlsContext::TlsContext(const Identity& identity)
   must(SSL_CTX_use_PrivateKey(context, must(openssl::parse_key(identity.private_key)).get()));
 }
 
+SSL_CTX* TlsContext::share() const {
+  must(SSL_CTX_up_ref(context_.get()));
+  return context_.get();
+}
+
 // Connects OpenSSL to a session's buffers.
 struct TlsSession::Transport {
   static TlsSession& session_of(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }

@@ -18,6 +18,9 @@ class TlsContext {
  public:
   explicit TlsContext(const Identity& identity);
 
+  // For a stream of Asio's. The caller owns one reference.
+  ssl_ctx_st* share() const;
+
  private:
   friend class TlsSession;
   std::shared_ptr<ssl_ctx_st> context_;

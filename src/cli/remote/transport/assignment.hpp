@@ -13,7 +13,8 @@ struct Assignment {
   std::string archive_folder;  // as the launcher sees it. Empty for none
   bool uses_slurm = false;
   Duration cut_off{};
-  POLDER_FIELDS(host, routes, order, archive_folder, uses_slurm, cut_off)
+  std::string slurm_job;  // as in Host
+  POLDER_FIELDS(host, routes, order, archive_folder, uses_slurm, cut_off, slurm_job)
 };
 
 // How far a stand-in has got, for its successor. It is written in place, and never gets shorter.

@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 
 Call::Call(const Route& route)
     : ends_(route.trunk.empty() ? login_.emplace(route.relay).take_ends()
-                                : ends_of(join_trunk(route.trunk, route.hub))) {
+                                : ends_of(join_trunk(route.trunk, route.holder))) {
   if (!login_) wire_.send(route.relay);
 }
 

@@ -177,14 +177,16 @@ void MachineLink::end_call() {
   }
 }
 
+bool MachineLink::has_left_allocation() {
+  const std::string& job = assignment_.slurm_job;
+  const bool has_failed =
+      call_ ? !is_heard() && now() > call_began_ + kLongestCallGap : call_gap_ > kFirstCallGap;
+  return assignment_.uses_slurm && has_failed &&
+         commons_.allocations.try_emplace(job, job).first->second.has_lost(assignment_.host);
+}
+
 void MachineLink::await_next_call() {
   if (!call_ended_) return begin_call();
-  const bool has_failed = call_gap_ > kFirstCallGap;
-  if (assignment_.uses_slurm && has_failed && commons_.allocation.has_lost(assignment_.host)) {
-    has_lost_host_ = true;
-    complaint_ = "Slurm has taken that node from the allocation";
-    return finish();
-  }
   const Duration gap = signals().stop ? std::min(call_gap_, kLongestCallGap) : call_gap_;
   if (now() < *call_ended_ + gap && !signals().kill) return;
   // A host that has come back since the last call may hold lines and files.
@@ -220,6 +222,11 @@ void MachineLink::finish() {
 void MachineLink::advance() {
   try {
     if (call_ && !go_on_with_call()) end_call();
+    if (!exit_ && has_left_allocation()) {
+      has_lost_host_ = true;
+      complaint_ = "Slurm has taken that node from the allocation";
+      finish();
+    }
     if (!call_ && !exit_) await_next_call();
   } catch (const std::exception& error) {  // which is no reason to drop the other machines
     has_ended_ = false;

@@ -22,7 +22,7 @@ class MachineLink {
   struct Commons {
     Writers writers;
     AwakeClock clock;
-    Allocation allocation;
+    std::map<std::string, Allocation> allocations;  // by Host::slurm_job
   };
 
   // Takes the folder's lock and its assignment.
@@ -47,6 +47,7 @@ class MachineLink {
 
  private:
   Time now() const { return commons_.clock.now(); }
+  bool has_left_allocation();
   void await_next_call();
   void begin_call();
   bool go_on_with_call();  // false once it is over

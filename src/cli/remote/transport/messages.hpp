@@ -1,6 +1,7 @@
 // What passes between the two ends of a connection to another host:
 //
 //   launcher -> stand-in -> [trunk -> hub] -> ssh or srun -> relay -> agent
+//   launcher -> stand-in -> Slurm trunk -> porter -> relay -> agent
 //
 // The stand-in looks like a local agent to `polder status`, `stop` and `drain`. The agent writes
 // only to its own disk, so it needs neither of them once it has started.

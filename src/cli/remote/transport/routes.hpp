@@ -1,4 +1,4 @@
-// The ways to one host's relay: through the hubs of its block, or by a login of its own.
+// The ways to one host's relay: through its block's hubs or Slurm step, or by a login of its own.
 #pragma once
 
 #include <algorithm>
@@ -9,10 +9,12 @@
 namespace polder::remote {
 
 struct Route {
-  Words relay;  // starts the relay, from the hub if there is one. Empty if that is the same host
-  std::string trunk;  // names the login to the hub, which all its callers share. Empty for no hub
-  Words hub;          // starts the hub
-  POLDER_FIELDS(relay, trunk, hub)
+  // Starts the relay, from the hub if there is one, and is empty if that is the same host. For a
+  // Slurm trunk it names the node.
+  Words relay;
+  std::string trunk;  // names the way to a block, which all its callers share. Empty for none
+  Words holder;       // the arguments of the `polder` that holds that trunk
+  POLDER_FIELDS(relay, trunk, holder)
 };
 
 // A round tries the routes in turn, until the host is heard. The last needs no other host.

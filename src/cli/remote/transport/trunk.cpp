@@ -21,30 +21,33 @@ using namespace std::chrono_literals;
 constexpr int kTriesToJoin = 100;
 constexpr Duration kTryGap = 10ms;
 
-void start_trunk(const Descriptor& listener, const Words& hub) {
-  Words command{own_program(), "trunk", "--"};
-  command.insert(command.end(), hub.begin(), hub.end());
+void start_trunk(const Descriptor& listener, Words command) {
+  command.insert(command.begin(), own_program());
   const Descriptor nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
   ::waitpid(detach(command, {listener.get(), nowhere.get(), nowhere.get()}), nullptr, 0);
 }
 
 }  // namespace
 
-Descriptor join_trunk(const std::string& name, const Words& hub) {
+Descriptor join_trunk(const std::string& name, const Words& holder) {
   for (int tries = 1;; ++tries) {
     const Descriptor listener = listen_at(name);
     Descriptor socket = connect_to(name);
-    if (listener) start_trunk(listener, hub);
+    if (listener) start_trunk(listener, holder);
     if (own_peer_of(socket)) return socket;
     if (tries == kTriesToJoin) return std::move(make_pipe().reading);
     std::this_thread::sleep_for(kTryGap);
   }
 }
 
-int run_trunk(const Words& hub) {
+void leave_first_caller() {
   checked(::daemon(1, 1), "cannot leave the first caller");
   catch_signals();
   raise_descriptor_limit();
+}
+
+int run_trunk(const Words& hub) {
+  leave_first_caller();
   Login login(hub);
   Switchboard board(login.take_ends());
   std::uint64_t calls = 0;

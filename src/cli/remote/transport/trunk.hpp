@@ -8,7 +8,10 @@ namespace polder::remote {
 
 // Returns a socket, whose first message must be the Route's `relay`. It is closed if the call
 // fails.
-Descriptor join_trunk(const std::string& name, const Words& hub);
+Descriptor join_trunk(const std::string& name, const Words& holder);
+
+// A holder's first act.
+void leave_first_caller();
 
 // Standard input is the socket at which callers wait.
 int run_trunk(const Words& hub);

@@ -10,13 +10,16 @@ namespace polder::remote {
 namespace {
 
 constexpr std::string_view kMark = "polder-wire ";
+constexpr Duration kLookGap = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void Wire::send_bytes(std::string_view bytes) const {
+std::string Wire::line_of(std::string_view bytes) {
   const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
-  write_fully(output_, std::string(kMark) + cereal::base64::encode(data, bytes.size()) + '\n');
+  return std::string(kMark) + cereal::base64::encode(data, bytes.size());
 }
+
+void Wire::send_bytes(std::string_view bytes) const { write_fully(output_, line_of(bytes) + '\n'); }
 
 Wire::Arrivals Wire::receive(Duration patience) {
   pollfd readable{.fd = input_.descriptor(), .events = POLLIN};
@@ -32,6 +35,14 @@ Wire::Arrivals Wire::receive(Duration patience) {
   }
   arrivals.has_bytes = !is_closed();
   return arrivals;
+}
+
+std::optional<std::string> Wire::await_message(Duration patience) {
+  for (const Time deadline = Time::clock::now() + patience;
+       !is_closed() && Time::clock::now() < deadline;) {
+    for (std::string& message : receive(kLookGap).messages) return std::move(message);
+  }
+  return std::nullopt;
 }
 
 bool Wire::is_message(std::string_view line) { return line.find(kMark) != line.npos; }

@@ -2,6 +2,7 @@
 // script may print lines of its own.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,12 @@ class Wire {
   // Waits at most this long for something to arrive.
   Arrivals receive(Duration patience);
 
+  // The first of those that arrive together, for where only one is due.
+  std::optional<std::string> await_message(Duration patience);
+
   bool is_closed() const { return input_.is_closed(); }
 
+  static std::string line_of(std::string_view bytes);
   static bool is_message(std::string_view line);
   static std::string message_in(std::string_view line);
 

@@ -328,6 +328,11 @@ class Worker {
   virtual void show_progress(double now, double end, std::string_view unit, double start,
                              std::optional<double> work_done) = 0;
 
+  // Whether `polder stop --finish` has been given. Either call tells that command that the program
+  // heeds it. The second is not observed, so its answer may be used only inside an observation.
+  virtual bool asked_to_finish(StepId step) = 0;
+  virtual bool look_for_finish() = 0;
+
   // After view_keepsake(). If this superstep leaves its loop, `describe` is asked what that memory
   // held at this call. On the way back in, this returns those bytes, if they were kept.
   virtual std::optional<std::string> recall(std::function<std::vector<Bytes>()> describe) = 0;

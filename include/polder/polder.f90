@@ -240,6 +240,12 @@ module polder
       type(*), intent(inout) :: values(..)
     end subroutine
 
+    function polder_asked_to_finish(step) bind(c, name='polder_f_asked_to_finish')
+      import
+      type(polder_step), intent(in) :: step
+      integer(c_int) :: polder_asked_to_finish
+    end function
+
     subroutine polder_print(step, line) bind(c, name='polder_f_print')
       import
       type(polder_step), intent(in) :: step

@@ -228,6 +228,9 @@ void polder_publish(const char* path) POLDER_NOEXCEPT;
 // Tells the status how far the job has come from `start` to `end`, in a unit such as "s simulated".
 void polder_show_progress(double now, double end, const char* unit, double start) POLDER_NOEXCEPT;
 
+// 1 once `polder stop --finish` has been given. It is observed: ask on one rank, and broadcast it.
+int polder_asked_to_finish(polder_step step) POLDER_NOEXCEPT;
+
 #ifdef __cplusplus
 }
 #endif

@@ -169,6 +169,10 @@ class Scope {
     }
   }
 
+  // Whether `polder stop --finish` has asked the program to end early. The answer is observed, and
+  // workers hear of it at different times: so ask on one rank, and broadcast it.
+  bool asked_to_finish() const { return worker_->asked_to_finish(id_); }
+
   // Prints a line (give no newline) once, at the job's next boundary, in order of rank.
   void print(std::string_view line) const { worker_->print(id_, line); }
 

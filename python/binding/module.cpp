@@ -143,6 +143,9 @@ void bind_control(py::class_<Worker>& type) {
     self.core().print(StepId{step}, line);
   });
   type.def_static("publish", [](const std::string& path) { core::publish(path.c_str()); });
+  type.def("asked_to_finish", [](Worker& self, std::uint64_t step) {
+    return self.core().asked_to_finish(StepId{step});
+  });
   type.def("show_progress",
            [](Worker& self, double now, double end, std::string_view unit, double start) {
              self.core().show_progress(now, end, unit, start, {});

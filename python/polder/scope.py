@@ -162,6 +162,10 @@ class Scope:
         """Prints a line once, at the job's next boundary, in order of rank."""
         self._worker.print(self._id, " ".join(map(str, words)))
 
+    def asked_to_finish(self) -> bool:
+        """Whether `polder stop --finish` was given. Ask on one rank, and broadcast the answer."""
+        return self._worker.asked_to_finish(self._id)
+
     def show_progress(self, now: float, end: float, unit: str, start: float = 0) -> None:
         """Tells the status how far the job has come, in a unit such as "s simulated"."""
         self._worker.show_progress(now, end, unit, start)

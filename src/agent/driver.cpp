@@ -369,6 +369,9 @@ void Driver::on_turn() {
     const Status status = machine_->status(Status::Scope::kMachine);
     inputs_.renew(status.lease);
     workers_.follow(status, clock());
+    Finishing finishing{.is_heeded = workers_.heed_finish(), .is_asked = signals().finish};
+    finishing.merge(status.finishing);
+    if (finishing != status.finishing) on_input(input::FinishNoted{finishing});
   }
   inputs_.tell_of_changes();
   if (inputs_.failure()) workers_.fail(*inputs_.failure());

@@ -1,6 +1,5 @@
 #include "agent/signals.hpp"
 
-#include <csignal>
 #include <initializer_list>
 
 namespace polder {
@@ -18,6 +17,7 @@ void on_signal(int number) {
 
 void catch_signals() {
   for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) std::signal(number, on_signal);
+  std::signal(finish_signal(), [](int) { caught.finish = true; });
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <csignal>
 
 namespace polder {
 
@@ -9,9 +10,13 @@ struct Signals {
   std::atomic<bool> stop = false;       // SIGINT, or SIGUSR1, which is safe to repeat
   std::atomic<bool> terminate = false;  // SIGTERM
   std::atomic<bool> kill = false;       // a second SIGINT, or SIGUSR2
+  std::atomic<bool> finish = false;     // finish_signal()
 
   bool ask_to_end() const { return stop || terminate; }
 };
+
+// Of `polder stop --finish`.
+inline int finish_signal() { return SIGRTMIN + 1; }
 
 // Also ignores SIGPIPE and SIGXFSZ, so that a write which cannot be made fails with an error.
 void catch_signals();

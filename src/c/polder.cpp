@@ -423,6 +423,8 @@ void polder_show_progress(double now, double end, const char* unit, double start
   worker().show_progress(now, end, unit != nullptr ? unit : "", start, {});
 }
 
+int polder_asked_to_finish(polder_step step) noexcept { return worker().asked_to_finish(id(step)); }
+
 void polder_printf(polder_step step, const char* format, ...) noexcept {
   va_list arguments;
   va_start(arguments, format);

@@ -95,6 +95,13 @@ void send_signal(const MachineStatus& machine, int number) {
                   member.name, process, machine.directory.string()));
 }
 
+void signal_machines(const JobStatus& job, int number) {
+  std::set<pid_t> asked;  // a stand-in has many machines
+  for (const MachineStatus& machine : job.machines) {
+    if (machine.live && asked.insert(machine.report.pid).second) send_signal(machine, number);
+  }
+}
+
 // One machine of several can tell only if it was in the run, and in touch with it, to the end.
 bool knows_that_it_has_ended(const JobStatus& job, const fs::path& directory) {
   if (job.state == JobState::kUnknown) return false;
@@ -152,10 +159,7 @@ int stop_job(const fs::path& directory) {
   const std::optional<pid_t> runner = DirectoryLock::holder(directory);
   // Asking again reaches the machines that have started since.
   for (; !job.has_ended(); job = require_job(directory)) {
-    std::set<pid_t> asked;  // a stand-in has many machines
-    for (const MachineStatus& machine : job.machines) {
-      if (machine.live && asked.insert(machine.report.pid).second) send_signal(machine, SIGUSR1);
-    }
+    signal_machines(job, SIGUSR1);
     pause_briefly();
   }
   // The job may have halted before it heard of the stop, and be about to be resumed.
@@ -178,6 +182,33 @@ int stop_job(const fs::path& directory) {
   }
   terminal().say(job.ending ? describe(*job.ending) : "halted: no machine of the job is running");
   return 0;
+}
+
+int finish_job(const fs::path& directory) {
+  constexpr Duration kTimeToHeed = std::chrono::seconds(5);  // for a program that has just started
+  JobStatus job = require_job(directory);
+  bool is_heeded = false;
+  Time deadline = Time::clock::now() + kTimeToHeed;
+  // A run that resumes after a halt must be asked again.
+  for (; !job.has_ended() || DirectoryLock::is_held(directory); job = require_job(directory)) {
+    const auto heeds = [](const auto& one) { return one.report.status.finishing.is_heeded; };
+    if (job.state != JobState::kRunning) deadline = Time::clock::now() + kTimeToHeed;
+    is_heeded = is_heeded || std::ranges::any_of(job.machines, heeds);
+    if (!is_heeded && Time::clock::now() > deadline) {
+      throw UsageError(
+          "the program has not called asked_to_finish() so far, and goes on as it was. Without "
+          "--finish, `polder stop` saves and halts it");
+    }
+    if (is_heeded && !job.has_ended()) signal_machines(job, finish_signal());
+    pause_briefly();
+  }
+  if (!knows_that_it_has_ended(job, directory)) {
+    terminal().say("the job's end was not seen from here. Give this on another of its machines");
+    return exit_status(Outcome::kUnknown);
+  }
+  const Ending ending = job.ending.value_or(Ending{Outcome::kHalted, "no machine is running"});
+  terminal().say(describe(ending));
+  return exit_status(ending.outcome);
 }
 
 int drain_machine(const fs::path& directory, const std::string& name) {

@@ -70,6 +70,8 @@ int dispatch(int count, char** words) {
 
   CLI::App& stop = *app.add_subcommand("stop", "Save a job and halt it");
   add_directory(stop, path);
+  bool finishes = false;
+  stop.add_flag("--finish", finishes, "Instead, ask the program to end now, with its results");
 
   std::string machine;
   CLI::App& drain = *app.add_subcommand("drain", "Move a machine's ranks away, with no rollback");
@@ -138,7 +140,7 @@ int dispatch(int count, char** words) {
   if (add_hosts) return remote::add_hosts(path, hosts);
   if (*follows) return follow_status(path, as_json, std::chrono::duration<double>(every));
   if (status) return page.empty() ? show_status(path, as_json) : serve_status(path, page);
-  if (stop) return stop_job(path);
+  if (stop) return finishes ? finish_job(path) : stop_job(path);
   if (drain) return drain_machine(path, machine);
   if (drill) return drill_job(drill_options);
   if (check) return check_program(check_options);

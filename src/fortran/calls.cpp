@@ -178,6 +178,8 @@ void polder_f_broadcast(const FortranStep& in, const FortranState& state, Any va
   polder_broadcast(in.step, state.for_values(value), value->base_addr, 1, root);
 }
 
+int polder_f_asked_to_finish(const FortranStep& in) { return polder_asked_to_finish(in.step); }
+
 void polder_f_observe(const FortranStep& in, Any values) {
   Argument(values).set_bytes(observe(in.step, Argument(values).bytes()));
 }

@@ -76,6 +76,10 @@ class Table {
   // more.
   std::atomic<Time>& clock() const { return head().clock; }
 
+  // For `polder stop --finish`. A worker sets the first, and the agent the second.
+  std::atomic<bool>& heeds_finish() const { return head().heeds_finish; }
+  std::atomic<bool>& is_finishing() const { return head().is_finishing; }
+
   // Call it once in each turn. Returns whether all the other workers have.
   bool count_arrival(Turn turn) const {
     std::atomic<std::uint32_t>& arrivals = head().arrivals[index(turn) % kRoundBuffers];
@@ -123,6 +127,8 @@ class Table {
     Counter delivered;
     std::atomic<std::uint32_t> idlers;
     std::atomic<Time> clock;
+    std::atomic<bool> heeds_finish;
+    std::atomic<bool> is_finishing;
     std::atomic<std::uint64_t> used_bytes;
     alignas(64) std::array<std::atomic<std::uint32_t>, kRoundBuffers> arrivals;
     alignas(64) Counter all_posted;

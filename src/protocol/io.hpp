@@ -156,6 +156,10 @@ struct EntrySet {
   NamedEntry entry;
 };
 
+struct FinishNoted {
+  Finishing finishing;
+};
+
 struct StopAsked {};   // save the job and halt it
 struct DrainAsked {};  // move this machine's ranks away, and leave
 
@@ -165,7 +169,7 @@ using Input = std::variant<
     input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded, input::StoreChanged,
     input::StoreListed, input::StoreAnswered, input::StoreExamined, input::FileWritten,
     input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
+    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked, input::FinishNoted,
     input::DrainAsked, input::Flowing, input::Stalled, input::MustGoBack, input::ResultsDelivered,
     input::EntrySet, input::FileChanged, input::DiskStands, input::ShortOfMemory>;
 

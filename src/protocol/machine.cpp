@@ -213,6 +213,7 @@ void Machine::Parts::handle(Input input, Time now) {
             context_.decisions.stopping = true;
             applicant_.note_stop();
           },
+          [&](input::FinishNoted& noted) { context_.decisions.finishing.merge(noted.finishing); },
           [&](input::DrainAsked&) { drain(); }},
       input);
 }

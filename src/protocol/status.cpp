@@ -10,7 +10,8 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
                 .job_save = context.decisions.recorded,
                 .seat_memory_bytes = context.decisions.seat_memory_bytes,
                 .seat_save_bytes = context.decisions.seat_save_bytes,
-                .has_stencil = context.decisions.has_stencil};
+                .has_stencil = context.decisions.has_stencil,
+                .finishing = context.decisions.finishing};
   if (!context.plan) return status;
   status.job = context.plan->job;
   status.run = context.plan->run;

@@ -51,6 +51,7 @@ struct Status {
   std::optional<Exclusion> exclusion;  // while this machine is kept out
   std::uint64_t seat_save_bytes = 0;   // and for each copy of a save
   bool has_stencil = false;            // as in JobDecisions
+  Finishing finishing;
   Lease lease;                         // not in reports
 };
 

@@ -121,6 +121,8 @@ class Worker : public core::Worker {
   void print(core::StepId step, std::string_view line) override;
   void show_progress(double now, double end, std::string_view unit, double start,
                      std::optional<double> work_done) override;
+  bool asked_to_finish(core::StepId step) override;
+  bool look_for_finish() override;
 
  private:
   friend void core::describe_next_element(core::Worker& worker, std::string description);

@@ -299,6 +299,7 @@ bool is_outline_shared(const polder::Job& job, const Commission& commission) {
 }  // namespace
 
 void run_forecast(polder::Job& job, const Commission& commission) {
+  if (commission.is_read_from_files) job.untyped().look_for_finish();  // its Meetings will heed it
   const bool keeps_results = static_cast<bool>(commission.open_results);
   const auto old = migration::Predecessor::take_over(job, commission.problem,
                                                      commission.exchange_every, keeps_results);

@@ -131,6 +131,7 @@ Updates::News Meetings::next_news(double now) {
     shown_ = recorded();
     if (!owed().empty()) updates_.drop_withdrawn(*shown_, now);
   }
+  if (job_.untyped().look_for_finish() && !updates_.taken().empty()) return updates_.end_soon(now);
   const std::span<const FeedRow> rows = owed();
   if (rows.empty()) return news_of(updates_, now);
   Updates::News news;

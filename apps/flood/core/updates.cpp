@@ -232,6 +232,19 @@ Updates::News Updates::look(double now) {
   return news;
 }
 
+// At a report if one is near, since a hot start from there has the bits of an unbroken run.
+Updates::News Updates::end_soon(double now) const {
+  constexpr double kUsualWaveSpeed = 10;  // m/s
+  constexpr double kMostStepsToAReport = 256;
+  const double step = problem_.time_step.value_or(problem_.cell_size / kUsualWaveSpeed);
+  const auto next_multiple = [&](double of) { return std::ceil((now + step / 2) / of) * of; };
+  const double report = problem_.gauge_every > 0 ? next_multiple(problem_.gauge_every) : 0;
+  const bool is_near = report > now && report < now + kMostStepsToAReport * step;
+  const double end = is_near ? report : next_multiple(std::min(1.0, kMostStepsToAReport * step));
+  if (end >= problem_.duration) return {};
+  return {.rows = {{now, kDurationFeed, 0, end}}};
+}
+
 void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
   const bool is_start = taken_.empty();
   const double first_look = rows[taken_.size()].taken_at;

@@ -26,6 +26,9 @@ class Updates {
   // is at the start time, and throws InputError in place of a refusal.
   News look(double now);
 
+  // In place of a look: a duration that ends the run soon after `now`, unless it does so already.
+  News end_soon(double now) const;
+
   // `rows` are those that were taken, and then some that a run took beyond them. Drops the latter
   // for each editable feed that no longer gives them. At the start, its file's take their place.
   void drop_withdrawn(std::vector<FeedRow>& rows, double now) const;

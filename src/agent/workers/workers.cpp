@@ -71,6 +71,7 @@ std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
   auto table = std::make_shared<SeatTable>(loop_, seating_.ranks(seat), options_.settings.shape,
                                            arena_, listener);
   table->table().clock() = Time::clock::now();
+  table->table().is_finishing() = is_finishing_;
   table->listen(on_ring_);
   tables_[seat] = table;
   return table;
@@ -222,11 +223,13 @@ void Workers::tick(Time now) {
     const auto table = weak.lock();
     if (!table) continue;
     table->table().clock() = now;
+    table->table().is_finishing() = is_finishing_;
     table->agent_side().tell_lead();
   }
 }
 
 void Workers::follow(const Status& status, Time now) {
+  is_finishing_ = status.finishing.is_asked;
   held_saves_.set_hurried(status.is_hurried, now);
   while (const std::optional<Rank> rank = held_saves_.find_overdue(now)) release_save(*rank);
   const auto due = std::ranges::find_if(running_, [&](const auto& one) {
@@ -359,6 +362,13 @@ void Workers::measure_memory(AgentReport& report) const {
   }
   report.memory_bytes = report.shared_memory_bytes + private_resident_bytes();
   for (const auto& [rank, worker] : running_) report.memory_bytes += worker.private_bytes;
+}
+
+bool Workers::heed_finish() const {
+  return std::ranges::any_of(tables_, [](const auto& entry) {
+    const auto table = entry.second.lock();
+    return table && table->table().heeds_finish();
+  });
 }
 
 bool Workers::hold_cells() const {

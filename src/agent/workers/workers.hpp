@@ -49,6 +49,7 @@ class Workers {
   bool is_launching() const;
   std::uint64_t memory_bytes() const;  // of their own
 
+  bool heed_finish() const;
   bool hold_cells() const;  // of a stencil
 
   // Fills in the workers, their time, their forecast and their hints. It leaves out those not
@@ -106,6 +107,7 @@ class Workers {
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::size_t cores_ = usable_cores();
   bool is_launching_ = false;
+  bool is_finishing_ = false;
   std::map<Rank, TimeSpent> spent_by_ended_;
   std::set<std::string> hints_;
   std::map<Rank, std::string> unprinted_;  // also of those that were stopped

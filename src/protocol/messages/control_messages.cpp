@@ -19,6 +19,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   printed_bytes = std::max(printed_bytes, other.printed_bytes);
   redone = std::max(redone, other.redone);
   stopping = stopping || other.stopping;
+  finishing.merge(other.finishing);
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);
   if (other.voters > voters) voters = other.voters;

@@ -33,6 +33,7 @@ struct JobDecisions {
   // All pods have passed it in this run. It goes only as far as what earlier runs have printed.
   Round redone{};
   bool stopping = false;
+  Finishing finishing;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
@@ -77,7 +78,7 @@ struct JobDecisions {
   Superstep named_by_a_halt() const { return recorded > Superstep{} ? secured : Superstep{}; }
 
   bool operator==(const JobDecisions&) const = default;
-  POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
+  POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, finishing, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
                 seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
                 printed_bytes, has_kept_lines, first_kept_byte, followed, heirs, shown_causes,
@@ -318,9 +319,10 @@ struct Pulse {
 // seat to the root.
 struct StandingBy {
   bool stopping = false;     // the user asked this spare to stop the job
+  Finishing finishing;
   Voters::Edition voters{};  // in its synced record
   Heirs heirs;
-  POLDER_FIELDS(stopping, voters, heirs)
+  POLDER_FIELDS(stopping, finishing, voters, heirs)
 };
 
 // The machine that a message was meant for is no longer at its address.

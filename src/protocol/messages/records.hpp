@@ -20,6 +20,19 @@
 
 namespace polder {
 
+// Of `polder stop --finish`, in one run. The protocol only spreads it.
+struct Finishing {
+  bool is_heeded = false;  // the program has looked for it
+  bool is_asked = false;
+
+  void merge(const Finishing& other) {
+    is_heeded |= other.is_heeded;
+    is_asked |= other.is_asked;
+  }
+  bool operator==(const Finishing&) const = default;
+  POLDER_FIELDS(is_heeded, is_asked)
+};
+
 struct Member {
   MachineId id{};
   std::string name;     // for people, as in "m3"

@@ -104,6 +104,7 @@ void MachineLink::pass_on_signals() {
     if (is_due && sent_signals_.insert(number).second) call_->wire().send(Request(Signal{number}));
   };
   pass_on(signals().stop && has_reported_, SIGUSR1);
+  pass_on(signals().finish && has_reported_, finish_signal());
   pass_on(is_drained() && has_reported_, SIGTERM);
   pass_on(signals().kill, SIGKILL);
 }

@@ -41,3 +41,13 @@ When that allocation ends, its nodes drain, as on any SIGTERM.
 
 ## Measured
 
+Requests for steps at a real Slurm 22.05, by `test_steps` in `tests/launch/measure_launcher.py`, once each. The earlier figures had two hubs.
+
+| nodes | at the start, before | now | nodes lost at once | in the next 90 s, before | now |
+|---|---|---|---|---|---|
+| 6 | 24 | 1 | 1 | 5 | 0 |
+| 12 | 42 | 1 | 2 | 11 | 0 |
+| 24 | 78 | 1 | 4 | 25 | 0 |
+
+The surveys and the run share a step if each begins within a second of the last. Slurm gave up those nodes after 10 s. With its default of 300 s, a lost node is called by the second route about four times.
+So by projection 4,096 nodes take 64 to 192 steps to start, 2,000 for 512 losses, and 64 for each resume or attach, with one more for each node that is silent but still allocated.

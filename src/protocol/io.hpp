@@ -165,13 +165,15 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input = std::variant<
-    input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded, input::StoreChanged,
-    input::StoreListed, input::StoreAnswered, input::StoreExamined, input::FileWritten,
-    input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked, input::FinishNoted,
-    input::DrainAsked, input::Flowing, input::Stalled, input::MustGoBack, input::ResultsDelivered,
-    input::EntrySet, input::FileChanged, input::DiskStands, input::ShortOfMemory>;
+using Input =
+    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                 input::StoreExamined, input::FileWritten, input::RecordWritten,
+                 input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
+                 input::Printed, input::PrintFailed, input::Probed, input::Weighed,
+                 input::StopAsked, input::FinishNoted, input::DrainAsked, input::Flowing,
+                 input::Stalled, input::MustGoBack, input::ResultsDelivered, input::EntrySet,
+                 input::FileChanged, input::DiskStands, input::ShortOfMemory>;
 
 namespace effect {
 

@@ -52,7 +52,7 @@ struct Status {
   std::uint64_t seat_save_bytes = 0;   // and for each copy of a save
   bool has_stencil = false;            // as in JobDecisions
   Finishing finishing;
-  Lease lease;                         // not in reports
+  Lease lease;  // not in reports
 };
 
 // A spare has no pod member.

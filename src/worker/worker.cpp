@@ -426,7 +426,8 @@ void Worker::show_progress(double now, double end, std::string_view unit, double
 
 bool Worker::asked_to_finish(StepId step) {
   const bool is_asked = look_for_finish();  // in a replay too
-  return observe(step, [&] { return std::vector{std::byte{is_asked}}; }, 1)[0] != std::byte{};
+  return observe(
+             step, [&] { return std::vector{std::byte{is_asked}}; }, 1)[0] != std::byte{};
 }
 
 bool Worker::look_for_finish() {

@@ -110,7 +110,8 @@ void Applicant::offer_itself() {
 StandingBy Applicant::standing() const {
   Condition condition;
   disk_recorder_.report(condition);
-  return {context_.decisions.stopping, context_.decisions.finishing, condition.voters, context_.decisions.heirs};
+  return {context_.decisions.stopping, context_.decisions.finishing, condition.voters,
+          context_.decisions.heirs};
 }
 
 void Applicant::note_recorded() {

@@ -11,7 +11,8 @@ void SpareContacts::receive(const Contact& from, const StandingBy& word) {
   spares_[from.id] = {from, context_.now};
   Voters::Edition& recorded = context_.spares[from.id];
   recorded = std::max(recorded, word.voters);
-  context_.decisions.merge({.stopping = word.stopping, .finishing = word.finishing, .heirs = word.heirs});
+  context_.decisions.merge(
+      {.stopping = word.stopping, .finishing = word.finishing, .heirs = word.heirs});
   context_.post.send(from, Bulletin{{}, context_.decisions});
 }
 

@@ -78,11 +78,11 @@ struct JobDecisions {
   Superstep named_by_a_halt() const { return recorded > Superstep{} ? secured : Superstep{}; }
 
   bool operator==(const JobDecisions&) const = default;
-  POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, finishing, saved,
-                recorded, voters, observes, shared, seat_memory_bytes, longest_step, longest_start,
-                seat_save_bytes, is_origin_placed, undrained, needs_causes, last_line,
-                printed_bytes, has_kept_lines, first_kept_byte, followed, heirs, shown_causes,
-                recalls, has_stencil, redone, lacks_notes)
+  POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, finishing,
+                saved, recorded, voters, observes, shared, seat_memory_bytes, longest_step,
+                longest_start, seat_save_bytes, is_origin_placed, undrained, needs_causes,
+                last_line, printed_bytes, has_kept_lines, first_kept_byte, followed, heirs,
+                shown_causes, recalls, has_stencil, redone, lacks_notes)
 };
 
 // The slowest and the fastest of some workers.
@@ -318,7 +318,7 @@ struct Pulse {
 // From a spare to one leader, so that it is told when the job ends. And from any voter without a
 // seat to the root.
 struct StandingBy {
-  bool stopping = false;     // the user asked this spare to stop the job
+  bool stopping = false;  // the user asked this spare to stop the job
   Finishing finishing;
   Voters::Edition voters{};  // in its synced record
   Heirs heirs;

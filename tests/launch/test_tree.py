@@ -39,6 +39,16 @@ def check_finish(lab, job, ticker, ranks):
     assert len(os.listdir(lab.work / "results/ranks")) == ranks
 
 
+@pytest.mark.parametrize(("shape", "machines", "missing"), [("4", 4, "a"), ("2x4", 8, "d")])
+def test_a_new_job_starts_without_a_host(lab, launch, ticker, shape, machines, missing):
+    ssh = Ssh(lab)
+    lab.replace(missing)  # now it has no sshd
+    job = launch(f"--shape {shape}", ssh.command)
+    job.wait_for(shows_all(machines))
+    assert f"starting without {missing}" in job.stderr
+    check_finish(lab, job, ticker, machines)
+
+
 @pytest.mark.parametrize("host_letters", ["abcdefgh"])
 def test_the_next_host_of_a_block_takes_over_from_a_lost_hub(lab, launch, ticker):
     job = launch("--shape 7 --spares 1 --logins 2", Ssh(lab).command)

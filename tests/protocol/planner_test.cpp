@@ -126,6 +126,26 @@ TEST_F(Planner, ResumesOnTheMachinesThatAreLeft) {
   EXPECT_EQ(names(plan.views[1].seats), "m3 m4 m3");
 }
 
+TEST_F(Planner, StartsANewJobShortOnlyWithItsDomainsAndMostOfItsMachines) {
+  for (std::size_t machines = 7; machines <= 12; ++machines) {
+    settings.shape = Shape::parse("2x6");
+    settings.machines = machines;
+    EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(59s)));
+    ASSERT_EQ(std::holds_alternative<Plan>(draw()), machines < 12) << machines;
+  }
+  settings.machines = 8;
+  const Plan plan = std::get<Plan>(draw());
+  for (const PodView& view : plan.views) {
+    EXPECT_EQ(view.seats.size(), 4U);
+    EXPECT_EQ(count_domains(view.seats), 3U);
+  }
+  settings.former_job = kOldJob;
+  EXPECT_FALSE(std::holds_alternative<Plan>(draw())) << "the missing may have its save";
+  settings.former_job.reset();
+  for (const int number : {1, 2, 3, 4}) volunteers[number].member.domain = "rack";
+  EXPECT_THAT(refusal(), HasSubstr("three failure domains"));
+}
+
 TEST_F(Planner, SharesTooFewMachinesAmongThePods) {
   save_job_at(10);
   volunteers.erase(volunteers.begin() + 5);

@@ -164,6 +164,21 @@ std::vector<std::size_t> add_spare_hosts(Fleet& fleet, const std::vector<remote:
   return added;
 }
 
+bool make_up_for(Fleet& fleet, const std::set<std::string>& missing, const RunOptions& options) {
+  Fleet rest = fleet;
+  std::erase_if(rest.slots, [&](const AgentSlot& slot) { return missing.contains(slot.host.name); });
+  const auto present = std::ssize(rest.slots);
+  if (rest.slots.size() >= fleet.machines || 2 * count_hosts(rest) <= count_hosts(fleet))
+    return false;
+  while (rest.slots.size() < fleet.machines) add_slot(rest.slots);
+  const std::size_t pods = Shape::parse(options.shape).pod_count();
+  if (rest.slots.back().place >= kMaxAgentsOnHost ||
+      (options.protect == "on" && !remote::protects_each_pod(rest, pods)))
+    return false;
+  fleet.slots.insert(fleet.slots.end(), rest.slots.begin() + present, rest.slots.end());
+  return true;
+}
+
 std::size_t count_hosts(const Fleet& fleet) {
   return std::ranges::count(fleet.slots, 0U, &AgentSlot::place);
 }

@@ -1,6 +1,8 @@
 // How many agents a job gets on each of its hosts.
 #pragma once
 
+#include <set>
+
 #include "cli/launch/run_options.hpp"
 #include "cli/remote/hosts.hpp"
 
@@ -38,6 +40,10 @@ bool give_agents_to(Fleet& fleet, const std::string& host, std::size_t count);
 
 // As spares, all or none. One that was drained gets its slots back. Returns the slots to start.
 std::vector<std::size_t> add_spare_hosts(Fleet& fleet, const std::vector<remote::Host>& hosts);
+
+// Adds spares on the other hosts, until those have the job's machines. It adds none, and returns
+// false, unless they are most of the hosts and can protect each pod.
+bool make_up_for(Fleet& fleet, const std::set<std::string>& missing, const RunOptions& options);
 
 // Sorted.
 std::size_t count_hosts(const Fleet& fleet);

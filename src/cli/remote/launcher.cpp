@@ -49,6 +49,13 @@ struct RemoteMachine {
   std::optional<StandInExit> stand_in_exit;  // of its last stand-in
 };
 
+// Of the machines that could not be started.
+struct Absence {
+  std::set<std::string> hosts;
+  std::size_t count = 0;
+  bool has_founders = false;  // most of them are left
+};
+
 bool is_awake(const MachineStatus& machine) { return machine.live && !machine.paused; }
 
 // One run of the job: from starting its machines until it ends.
@@ -78,10 +85,13 @@ class RemoteRun {
   void start_stand_in(std::size_t slot);
   void take_up_machines(const OrphanedRun& orphan);
   void add_hosts(const std::vector<remote::Host>& hosts);
+  void note_new_slots();
+  void do_without_missing_hosts();
   void start_due_machines(const JobStatus& job);
   bool is_hidden(const JobStatus& job) const;
   bool have_most_ended() const;
   remote::RunSight sight_of(const JobStatus& job) const;
+  Absence find_absence() const;
   std::optional<Ending> find_failed_start() const;
   void note_silent_machines();
   JobStatus let_agents_exit(const Ending& ending);
@@ -236,15 +246,31 @@ void RemoteRun::add_hosts(const std::vector<remote::Host>& hosts) {
   if (!has_started_ || is_stopping_)
     throw UsageError(is_stopping_ ? "the job is stopping" : "the job has not started yet");
   const std::vector<std::size_t> slots = add_spare_hosts(fleet_, hosts);
-  machines_.resize(fleet_.slots.size());
-  stand_ins_.grow_to(fleet_.slots.size());
+  note_new_slots();
   for (const std::size_t slot : slots) {
     machines_[slot].due = {};
     if (!machines_[slot].stand_in_exit) machines_[slot].stand_in_exit = StandInExit::kNotStarted;
   }
+}
+
+void RemoteRun::note_new_slots() {
+  machines_.resize(fleet_.slots.size());
+  stand_ins_.grow_to(fleet_.slots.size());
   assignments_.note_new_hosts();
   hosts_ = host_names(fleet_);
   record_launch(options_, settings_, fleet_, assignments_.dispatch());
+}
+
+// A saved job makes do by itself, since its machines can share seats.
+void RemoteRun::do_without_missing_hosts() {
+  if (has_started_ || is_stopping_ || fleet_.has_save || settings_.first_run) return;
+  const Absence absence = find_absence();
+  if (absence.hosts.empty() || !absence.has_founders ||
+      !make_up_for(fleet_, absence.hosts, options_))
+    return;
+  terminal().say(fmt::format("starting without {}, so other hosts run more machines",
+                             fmt::join(absence.hosts, ", ")));
+  note_new_slots();
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
@@ -275,7 +301,7 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
   }
 }
 
-std::optional<Ending> RemoteRun::find_failed_start() const {
+Absence RemoteRun::find_absence() const {
   std::set<std::string> hosts;
   std::size_t lost = 0;
   std::size_t founders_lost = 0;
@@ -285,7 +311,11 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
     ++lost;
     founders_lost += slot < assignments_.founder_count();
   }
-  const bool has_founders = 2 * founders_lost < assignments_.founder_count();
+  return {hosts, lost, 2 * founders_lost < assignments_.founder_count()};
+}
+
+std::optional<Ending> RemoteRun::find_failed_start() const {
+  const auto [hosts, lost, has_founders] = find_absence();
   // Hosts that hold the save found a run by themselves, and then wait for the others.
   const bool may_resume =
       lost < machines_.size() &&
@@ -426,6 +456,7 @@ Ending RemoteRun::run(const std::optional<OrphanedRun>& orphan) {
   for (JobStatus job = orphan ? look(kLookGap) : JobStatus();; job = look(kLookGap)) {
     // A stop gets the whole cut-off time to reach the hosts.
     if (signals().ask_to_end() && !std::exchange(is_stopping_, true)) heard_ = clock_.now();
+    do_without_missing_hosts();
     const remote::RunSight sight = sight_of(job);
     if (std::optional<Ending> found = find_ending(sight)) {
       const bool tries_again = settings_.resumes_by_itself && !is_stopping_;

@@ -152,10 +152,14 @@ Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteer
           .was_before_a_run = true};
 }
 
-// A job that goes on keeps its seats, and makes do with machines for the copies of each pod.
+// A job keeps its seats, and makes do with machines for the copies of each pod. A new one takes the
+// promise's domains, and most of its machines: blank disks that are few may belong to a saved job.
 std::size_t fewest_machines(const Settings& settings, bool goes_on) {
-  const bool can_share = goes_on && settings.protect && !settings.lone;
-  return can_share ? 2 * settings.shape.pod_count() : settings.machines;
+  if (!settings.protect || settings.lone) return settings.machines;
+  const std::size_t pods = settings.shape.pod_count();
+  if (goes_on) return 2 * pods;
+  if (settings.former_job || settings.reported_save) return settings.machines;
+  return std::min(settings.machines, std::max(kDomains * pods, settings.machines / 2 + 1));
 }
 
 // Leaves out the disks that the run must not touch, and says so if too few are left. Only an
@@ -347,7 +351,8 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
   if (obstacle && (patient || (obstacle->may_pass && quiet < settings.cut_off)))
     return KeepWaiting{};
   if (obstacle) return *obstacle;
-  if (patient && volunteers.size() < settings.machines) return KeepWaiting{};
+  const bool may_be_joined = patient || (!goes_on(past, plan) && quiet < settings.cut_off);
+  if (may_be_joined && volunteers.size() < settings.machines) return KeepWaiting{};
 
   seat_the_well(settings, volunteers, fewest, plan);
   if (auto overfull = refuse_overfull(settings, plan, volunteers)) return *overfull;

@@ -27,7 +27,7 @@ class View {
   // For inner loops: the row's first owned cell, at column tile().begin[N - 1], aligned to 64
   // bytes. It takes every index but the last. The row's halo cells lie next to it, and beyond those
   // on either side lie 64 bytes of padding, with no defined value, that a kernel may read and
-  // write.
+  // write. But AddressSanitizer reports that in a writable view: see docs/debugging.md.
   template <std::integral... I>
   T* row(I... indices) const {
     return find(Point<N>(indices..., raw_.tile.begin[2]));

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import faulthandler
 import os
+import signal
 import traceback
 from types import TracebackType
 from typing import Callable, NoReturn, Optional, Sequence, Union, cast
@@ -42,6 +44,9 @@ class Job(Scope):
 
     def __enter__(self) -> Job:
         self._worker = _core.Worker()
+        if not faulthandler.is_enabled():  # Python's part of the stacks in docs/debugging.md
+            faulthandler.enable(2, all_threads=False)
+        faulthandler.register(signal.SIGURG, 2, all_threads=False, chain=True)
         return self
 
     def __exit__(

@@ -75,6 +75,7 @@ class Driver {
   void perform(effect::StartWorker effect);
   void start_worker(to_worker::Start& start);
   void perform(effect::StopWorker effect);
+  void perform(effect::ExamineWorker effect) { workers_.examine(effect.rank); }
   void perform(effect::TellWorker effect);
   void perform(effect::Transact effect);
   void perform(effect::ListStore effect);

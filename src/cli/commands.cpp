@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "agent/disk/lock.hpp"
@@ -70,7 +71,8 @@ JobStatus require_job(const fs::path& directory) {
       fmt::format("no job has run in {}. Give the --dir of its `polder run`", directory.string()));
 }
 
-void send_signal(const MachineStatus& machine, int number) {
+// `send` returns false, and sends nothing, unless the process is seen to use the machine's folder.
+void reach(const MachineStatus& machine, const std::function<bool(pid_t)>& send) {
   const Member& member = machine.report.member;
   if (machine.report.host != host_name()) {
     throw UsageError(
@@ -78,10 +80,7 @@ void send_signal(const MachineStatus& machine, int number) {
   }
   const pid_t process = machine.report.pid;
   const auto is_sent_or_needless = [&] {
-    if (number == SIGTERM && !machine.report.remote_host.empty()
-            ? remote::ask_to_drain(process, machine.directory)
-            : DirectoryLock::signal(process, machine.directory, number))
-      return true;
+    if (send(process)) return true;
     const std::optional<MachineStatus> now = read_machine_status(machine.directory);
     return !now || !now->present || now->report.pid != process;
   };
@@ -93,6 +92,31 @@ void send_signal(const MachineStatus& machine, int number) {
       fmt::format("{} is said to be process {}, which is not seen to use {}. Give this command as "
                   "the job's user, and in its container if it has one",
                   member.name, process, machine.directory.string()));
+}
+
+void send_signal(const MachineStatus& machine, int number) {
+  reach(machine, [&](pid_t process) {
+    return number == SIGTERM && !machine.report.remote_host.empty()
+               ? remote::ask_to_drain(process, machine.directory)
+               : DirectoryLock::signal(process, machine.directory, number);
+  });
+}
+
+MachineStatus machine_of(Rank rank, const JobStatus& job, const fs::path& directory) {
+  if (job.has_ended()) throw UsageError("no job is running in " + directory.string());
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    if (index(rank) >= report.shape.rank_count()) {
+      throw UsageError(fmt::format("the job has no rank {}. Its last is {}", index(rank),
+                                   report.shape.rank_count() - 1));
+    }
+    if (machine.live && std::ranges::count(report.workers, rank, &WorkerReport::rank) > 0)
+      return machine;
+  }
+  throw UsageError(
+      fmt::format("rank {} does not run on a machine of {} just now. Try again, or under --join "
+                  "give this command on that rank's machine",
+                  index(rank), directory.string()));
 }
 
 void signal_machines(const JobStatus& job, int number) {
@@ -209,6 +233,32 @@ int finish_job(const fs::path& directory) {
   const Ending ending = job.ending.value_or(Ending{Outcome::kHalted, "no machine is running"});
   terminal().say(describe(ending));
   return exit_status(ending.outcome);
+}
+
+int show_stack(const fs::path& directory, std::uint32_t rank) {
+  constexpr Duration kAnswerTime = std::chrono::seconds(30);
+  const MachineStatus machine = machine_of(Rank{rank}, require_job(directory), directory);
+  const StackRequest request{std::uint64_t{std::random_device()() | 1U} << 32U | rank};
+  std::string stack;
+  for (const Time deadline = Time::clock::now() + kAnswerTime; Time::clock::now() < deadline;) {
+    // Again and again, since another's request may take its place.
+    reach(machine, [&](pid_t process) {
+      return DirectoryLock::is_open_in(process, machine.directory) && ask_for_stack(process, request);
+    });
+    pause_briefly();
+    const AgentReport report = read_report(machine.directory).value_or(AgentReport());
+    if (report.stacks.contains(request)) stack = report.stacks.at(request);
+    if (report.stacks.contains(request) || report.left) break;
+  }
+  if (!stack.empty()) {
+    print_whole_lines(stack + '\n');
+    return 0;
+  }
+  terminal().say(fmt::format(
+      "rank {} on {} did not tell its stack. It may be stopped, or not have made its Job yet, and an "
+      "MPI program tells none. Try gdb there, with the process id from `polder status --json`",
+      rank, machine.report.member.name));
+  return exit_status(Outcome::kUnknown);
 }
 
 int drain_machine(const fs::path& directory, const std::string& name) {

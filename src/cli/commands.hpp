@@ -13,6 +13,7 @@ int serve_status(const std::filesystem::path& directory, const std::string& addr
 // These return once it is done.
 int stop_job(const std::filesystem::path& directory);
 int finish_job(const std::filesystem::path& directory);
+int show_stack(const std::filesystem::path& directory, std::uint32_t rank);
 int drain_machine(const std::filesystem::path& directory, const std::string& name);
 
 }  // namespace polder

@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "cli/drill/check.hpp"
 #include "cli/drill/drill.hpp"
+#include "cli/frame_names.hpp"
 #include "cli/launch/run.hpp"
 #include "cli/path_options.hpp"
 #include "cli/remote/added_hosts.hpp"
@@ -78,6 +79,11 @@ int dispatch(int count, char** words) {
   add_directory(drain, path);
   drain.add_option("machine", machine, "Which machine of a --local job, as in m3");
 
+  std::uint32_t rank = 0;
+  CLI::App& stack = *app.add_subcommand("stack", "Show where a worker's threads are");
+  add_directory(stack, path);
+  stack.add_option("rank", rank, "The worker's rank")->required();
+
   CLI::App& attach = *app.add_subcommand("attach", "Take up a job whose launcher was lost");
   add_directory(attach, path);
   attach.add_option("--page", page, "As for `polder run` (default: the launcher's)")
@@ -112,6 +118,7 @@ int dispatch(int count, char** words) {
   slurm_trunk.add_option("block", block)->required();
   CLI::App& porter = *app.add_subcommand("porter")->group("");
   CLI::App& relay = *app.add_subcommand("relay")->group("");
+  CLI::App& name_frames = *app.add_subcommand("name-frames")->group("");
   CLI::App& fuse = *app.add_subcommand("fuse")->group("");  // of an agent
 
   // What follows `--` is the program's, word for word, so the parser never sees it.
@@ -141,6 +148,8 @@ int dispatch(int count, char** words) {
   if (*follows) return follow_status(path, as_json, std::chrono::duration<double>(every));
   if (status) return page.empty() ? show_status(path, as_json) : serve_status(path, page);
   if (stop) return finishes ? finish_job(path) : stop_job(path);
+  if (stack) return show_stack(path, rank);
+  if (name_frames) return print_named_frames(run_options.program);
   if (drain) return drain_machine(path, machine);
   if (drill) return drill_job(drill_options);
   if (check) return check_program(check_options);

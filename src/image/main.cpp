@@ -4,6 +4,7 @@
 
 #include "image/files/command.hpp"
 #include "image/job/host.hpp"
+#include "model/stack_lines.hpp"
 #include "os/ipc/input_socket.hpp"
 
 int main(int count, char** words) {
@@ -15,5 +16,7 @@ int main(int count, char** words) {
     return 2;
   }
   polder::Job job;
+  // The worker's handlers would run with the image's thread pointer.
+  for (const int number : {SIGABRT, polder::kStackSignal}) std::signal(number, SIG_DFL);
   polder::image::Host(job, {words[1], {words + 2, words + count}}).run();
 }

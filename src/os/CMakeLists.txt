@@ -55,7 +55,8 @@ add_library(
   net/tls.cpp
   process/fuse.cpp
   process/process.cpp
-  process/spawn.cpp)
+  process/spawn.cpp
+  process/threads.cpp)
 target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads
                                 PRIVATE OpenSSL::SSL PkgConfig::xxhash)
 # Asio 1.22 would pick its allocator by the order of each file's includes, and so mix new with free.

@@ -187,6 +187,11 @@ struct StartWorker {
   Rank rank{};
 };
 
+// It is about to count as hung. Show its stack, or say AwaitsCommand for it if a debugger holds it.
+struct ExamineWorker {
+  Rank rank{};
+};
+
 // Kill it. Nothing more that it said may be passed on.
 struct StopWorker {
   Rank rank{};
@@ -290,10 +295,10 @@ struct TryDisk {};
 }  // namespace effect
 
 using Effect =
-    std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::TellWorker,
-                 effect::Transact, effect::ListStore, effect::ChooseKeepers, effect::WriteFile,
-                 effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::WriteCauses,
-                 effect::Spill, effect::Print, effect::DeliverResults, effect::Note, effect::Exit,
-                 effect::TryDisk>;
+    std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::ExamineWorker,
+                 effect::TellWorker, effect::Transact, effect::ListStore, effect::ChooseKeepers,
+                 effect::WriteFile, effect::ReadFile, effect::DeleteFile, effect::WriteRecord,
+                 effect::WriteCauses, effect::Spill, effect::Print, effect::DeliverResults,
+                 effect::Note, effect::Exit, effect::TryDisk>;
 
 }  // namespace polder

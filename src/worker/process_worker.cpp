@@ -10,6 +10,7 @@
 #include "os/ipc/input_socket.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "worker/connection/solo_port.hpp"
+#include "worker/stacks.hpp"
 #include "worker/worker.hpp"
 
 namespace polder::worker {
@@ -47,6 +48,7 @@ struct Connection {
     input_socket::report_start();
     if (port) {
       write_notice::map_own_page();
+      tell_stacks_on_signals();
       return;
     }
     warn_if_one_of_many();

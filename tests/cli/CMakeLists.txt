@@ -12,3 +12,15 @@ target_link_libraries(chatter PRIVATE polder::polder)
 
 add_executable(heir heir.cpp)
 target_link_libraries(heir PRIVATE polder::polder)
+
+add_executable(bungler bungler.cpp)
+target_link_libraries(bungler PRIVATE polder::polder)
+target_compile_options(bungler PRIVATE -g1 -O1)
+
+# As a user would build it, with a library that has no sanitizer.
+if(NOT POLDER_SANITIZE)
+  add_executable(sanitized_bungler bungler.cpp)
+  target_link_libraries(sanitized_bungler PRIVATE polder::polder)
+  target_compile_options(sanitized_bungler PRIVATE -g1 -O1 -fsanitize=address)
+  target_link_options(sanitized_bungler PRIVATE -fsanitize=address)
+endif()

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "agent/signals.hpp"
 #include "protocol/machine.hpp"
 
 namespace polder {
@@ -44,6 +45,7 @@ struct AgentReport {
   std::optional<Forecast> forecast;
   std::optional<ShownProgress> shown;
   std::set<std::string> hints;
+  std::map<StackRequest, std::string> stacks;  // lately asked for. Empty from a silent worker
   std::uint64_t shared_memory_bytes = 0;
   std::uint64_t memory_bytes = 0;  // that, and the private memory of the agent and its workers
   std::uint64_t bytes_sent = 0;
@@ -59,9 +61,9 @@ struct AgentReport {
 
   bool leads_a_pod() const;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
-                forecast, hints, shared_memory_bytes, memory_bytes, bytes_sent, left, ending,
-                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
-                shown, has_files_to_write)
+                forecast, hints, stacks, shared_memory_bytes, memory_bytes, bytes_sent, left,
+                ending, has_lines_to_write, seats, archive_folder, remote_host, cell_holders,
+                agent_cpu, shown, has_files_to_write)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

@@ -11,6 +11,7 @@
 #include "model/environment.hpp"
 #include "model/errors.hpp"
 #include "model/unprotected.hpp"
+#include "os/process/threads.hpp"
 
 namespace polder {
 namespace {
@@ -85,6 +86,7 @@ const Table* Workers::table_of(Rank rank) const {
 void Workers::start(Rank rank, std::map<std::string, std::string> variables) {
   stop(rank);
   std::erase_if(unprinted_, [&](const auto& one) { return !running_.contains(one.first); });
+  variables["POLDER_RANK"] = std::to_string(index(rank));  // for a wrapper
   variables.insert(environment_.begin(), environment_.end());
   running_[rank].environment = std::move(variables);
   try {
@@ -167,12 +169,28 @@ void Workers::stop(Rank rank) {
   if (!ended) return;
   if (ended.mapped().process) ended.mapped().process->flush_lines();
   if (output_recorder_) output_recorder_->note_kill(rank);
+  stacks_.forget(rank);
   held_saves_.release(rank);
   add(spent_by_ended_[rank], ended.mapped().spent);
 }
 
 void Workers::stop_all() {
   while (!running_.empty()) stop(running_.begin()->first);
+}
+
+pid_t Workers::process_of(Rank rank) const {
+  const auto found = running_.find(rank);
+  return found != running_.end() && found->second.process ? found->second.process->pid() : 0;
+}
+
+void Workers::examine(Rank rank) {
+  const pid_t process = process_of(rank);
+  if (process == 0) return;
+  if (!is_held_by_a_debugger(process)) return stacks_.ask(rank, process);
+  asio::post(loop_, [=, this] {
+    if (process_of(rank) == process)
+      on_input_(input::WorkerSaid{rank, from_worker::AwaitsCommand{}});
+  });
 }
 
 void Workers::show_unprinted() {
@@ -219,6 +237,12 @@ bool Workers::are_all_waiting() const {
 }
 
 void Workers::tick(Time now) {
+  if (const StackRequest request = signals().stack;
+      std::exchange(stack_request_, request) != request) {
+    const Rank rank{rank_in(request)};
+    if (const pid_t process = process_of(rank)) stacks_.ask(rank, process, request);
+  }
+  stacks_.tick(Time::clock::now());
   for (const auto& [seat, weak] : tables_) {
     const auto table = weak.lock();
     if (!table) continue;
@@ -291,6 +315,9 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
 }
 
 void Workers::on_line(Rank rank, Worker& worker, Stream stream, std::string_view line) {
+  const std::optional<std::string_view> rest = stacks_.sift(rank, line);
+  if (!rest) return;
+  line = *rest;
   if (output_recorder_ && !output_recorder_->take(rank, stream, line)) return;
   reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
   if (stream == Stream::kOutput) return;
@@ -299,6 +326,8 @@ void Workers::on_line(Rank rank, Worker& worker, Stream stream, std::string_view
 }
 
 void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
+  // The job may end with this worker.
+  if (stacks_.print_last(rank, [=, this, &worker] { on_end(rank, worker, end); })) return;
   const bool killed = end.signal == SIGKILL || end.signal == SIGTERM || end.signal == SIGHUP;
   input::WorkerEnded ended{rank, end.success(), killed, end.describe()};
   if (end.signal == SIGKILL) {
@@ -394,6 +423,7 @@ void Workers::describe(AgentReport& report, Time now) {
   report.forecast = forecast();
   report.shown = shown_;
   report.hints = hints_;
+  report.stacks = stacks_.answers();
 }
 
 }  // namespace polder

@@ -11,6 +11,7 @@
 #include "agent/output/reporter.hpp"
 #include "agent/workers/held_saves.hpp"
 #include "agent/workers/seat_table.hpp"
+#include "agent/workers/stacks.hpp"
 #include "os/ipc/worker_process.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/status.hpp"
@@ -28,7 +29,8 @@ class Workers {
   void start(Rank rank, std::map<std::string, std::string> variables);  // that it alone gets
   void stop(Rank rank);
   void stop_all();
-  void show_unprinted();  // when the job has failed
+  void examine(Rank rank);  // as in effect::ExamineWorker
+  void show_unprinted();    // when the job has failed
   void tell(Rank rank, ToWorker message);
   const Table* table_of(Rank rank) const;  // or null
 
@@ -80,6 +82,7 @@ class Workers {
   };
 
   std::shared_ptr<SeatTable> table_for(Rank rank);
+  pid_t process_of(Rank rank) const;  // 0 unless it runs here
   void launch_soon();
   void launch(Rank rank, Worker& worker);
   void give_up(Rank rank, std::string_view why);
@@ -118,6 +121,10 @@ class Workers {
   std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`
   std::optional<OwnOutputRecorder> output_recorder_;   // likewise
   HeldSaves held_saves_;
+  Stacks stacks_{loop_, [this](Rank rank, std::string_view line) {
+                   reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
+                 }};
+  StackRequest stack_request_ = signals().stack;  // the last that was taken
   std::uint64_t out_of_memory_kills_ = 0;
 };
 

@@ -166,7 +166,8 @@ std::vector<std::size_t> add_spare_hosts(Fleet& fleet, const std::vector<remote:
 
 bool make_up_for(Fleet& fleet, const std::set<std::string>& missing, const RunOptions& options) {
   Fleet rest = fleet;
-  std::erase_if(rest.slots, [&](const AgentSlot& slot) { return missing.contains(slot.host.name); });
+  std::erase_if(rest.slots,
+                [&](const AgentSlot& slot) { return missing.contains(slot.host.name); });
   const auto present = std::ssize(rest.slots);
   if (rest.slots.size() >= fleet.machines || 2 * count_hosts(rest) <= count_hosts(fleet))
     return false;

@@ -6,6 +6,7 @@ namespace polder {
 namespace {
 
 constexpr Duration kLookGap = 3 * kHeartbeat;
+constexpr Duration kTimeToExamine = 2s;
 constexpr int kFarLonger = 10;
 
 bool is_in_a_round(const SeatWorkers& workers, const Shape& shape) {
@@ -62,8 +63,13 @@ void HangWatch::think(const Orders& orders) {
         stretch.awaited.held(context_.now, is_awaited && !orders.has_a_second_try);
     const Duration peers_took = context_.now - stretch.began - awaited;
     const Duration usual = std::max({peers_took, longest, decisions.longest_step});
-    if (awaited > std::max(*settings.hung_after, kFarLonger * usual) && !context_.is_excused())
+    const Duration limit = std::max(*settings.hung_after, kFarLonger * usual);
+    if (awaited <= limit - std::min(kTimeToExamine, limit / 2) || context_.is_excused()) continue;
+    if (std::exchange(stretch.examined, busy) != busy) {
+      context_.emit(effect::ExamineWorker{*busy});
+    } else if (awaited > limit) {
       triage_.note_hang(*busy, position, awaited);
+    }
   }
 }
 

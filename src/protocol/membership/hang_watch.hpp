@@ -40,6 +40,7 @@ class HangWatch {
     bool is_the_start = true;
     ConditionTimer awaited;
     std::uint64_t signs_of_life = 0;
+    std::optional<Rank> examined;
   };
 
   std::optional<Rank> find_busy_worker(Seat seat, const SeatWorkers& workers) const;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/snapshot.hpp"
+#include "worker/arrays/poison.hpp"
 
 namespace polder::worker {
 
@@ -16,7 +17,15 @@ class SparseMemory {
  public:
   explicit SparseMemory(std::size_t size);  // throws UsageError
 
-  std::byte* data() const { return bytes_.get(); }
+  std::byte* data() const {
+    poison_.lift();
+    return bytes_.get();
+  }
+
+  // Until the next call of data(), since the library itself copies whole pages.
+  void poison(std::uint64_t begin, std::uint64_t end) const {
+    poison_.lay({bytes_.get() + begin, bytes_.get() + end});
+  }
 
   void clear() const;
 
@@ -37,6 +46,7 @@ class SparseMemory {
     void operator()(std::byte* bytes) const;
   };
   std::unique_ptr<std::byte, Unmap> bytes_;
+  mutable Poison poison_;
 };
 
 class PageSet {

@@ -47,7 +47,24 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
   if (mode == core::ViewMode::kWrite) refresh_back();
   std::ranges::copy_if(boxes, std::back_inserter(written_), std::not_fn(&Box3::empty));
   if (mode == core::ViewMode::kOverwrite) refresh_back();
-  return in_place ? front_.data() : back_->data();
+  std::byte* const buffer = in_place ? front_.data() : back_->data();
+  if (Poison::works()) poison_margins(boxes);
+  return buffer;
+}
+
+// Before and after each row. A read view may be using the front's halo.
+void Tile::poison_margins(std::span<const Box3> boxes) const {
+  constexpr std::uint64_t kPaddingBytes = 64;
+  const SparseMemory& buffer = in_place_ ? front_ : *back_;
+  const Box3& usable = in_place_ ? format_.reach : format_.tile;
+  for (const Box3& box : boxes) {
+    if (box.empty()) continue;
+    for_each_row(box, [&](const Point3& row) {
+      const auto at = [&](Index column) { return format_.offset({row[0], row[1], column}); };
+      buffer.poison(at(format_.reach.begin[2]) - kPaddingBytes, at(usable.begin[2]));
+      buffer.poison(at(usable.end[2]), at(format_.reach.end[2]) + kPaddingBytes);
+    });
+  }
 }
 
 void Tile::commit() {

@@ -102,6 +102,7 @@ class Tile {
   bool writing_back() const { return has_writable_view() && !in_place_; }
   std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
   void look_for_stray_write(std::span<const Box3> boxes);
+  void poison_margins(std::span<const Box3> boxes) const;
   void create_back();
   void refresh_back();  // but for what open views may change
   bool changes_nothing(Operation operation, const Write& write) const;

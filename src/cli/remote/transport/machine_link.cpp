@@ -107,6 +107,9 @@ void MachineLink::pass_on_signals() {
   pass_on(signals().finish && has_reported_, finish_signal());
   pass_on(is_drained() && has_reported_, SIGTERM);
   pass_on(signals().kill, SIGKILL);
+  if (const StackRequest request = signals().stack;
+      has_started_ && std::exchange(stack_request_, request) != request)
+    call_->wire().send(Request(request));
 }
 
 bool MachineLink::is_drained() const { return is_drained_ || signals().terminate; }

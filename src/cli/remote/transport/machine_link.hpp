@@ -91,6 +91,7 @@ class MachineLink {
   Time last_moment_;  // of a call, once the link is dismissed or has said farewell
   Duration last_patience_{};
   std::set<int> sent_signals_;
+  StackRequest stack_request_ = signals().stack;  // the last that was passed on
 
   const std::filesystem::path job_ = directory_.parent_path();
   StandInResults results_{directory_, assignment_.order, assignment_.archive_folder,

@@ -27,7 +27,7 @@ struct Farewell {
   POLDER_NO_FIELDS
 };
 
-using Request = std::variant<Signal, Delivery, Farewell, ResultsOrder>;
+using Request = std::variant<Signal, StackRequest, Delivery, Farewell, ResultsOrder>;
 
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {

@@ -93,6 +93,9 @@ class Relay {
   bool agent_is_alive();
   void heed_requests(Duration patience);
   void take(const Signal& signal);
+  void take(StackRequest request) const {
+    if (agent_ != 0) ask_for_stack(agent_, request);
+  }
   void take(const Delivery& delivery) { lines_.take(delivery); }
   void take(const ResultsOrder& order) { results_.take(order); }
   void take(const Farewell&) { is_dismissed_ = true; }

@@ -20,6 +20,9 @@ It does so once for each stack, so a rank that always crashes at one place costs
 A live worker is asked by SIGURG, sent to every thread of the process and its descendants. The worker may lie beneath a shell, and any other signal would kill that.
 `polder stack` sends the rank in a queued signal, which stand-ins and relays pass on, and the answer comes back in the machine's report. So it needs no new channel, and only the job's user can ask.
 
+A first version only set `SA_RESTART`, which does not cover `pause`, `sleep` or `poll`. A test's worker that hung in `pause` woke up when it was asked, and finished the job. So the agent now reads each thread's
+system call from `/proc`, and sends its number with the signal. The handler goes back into that call if the thread is still at the same place.
+
 ## Hangs and debuggers
 
 A hung worker is killed at the verdict, too soon to answer. So the hang watch has it examined 2 s before, or at half of a shorter limit. The verdict comes no later than it did.

@@ -243,7 +243,8 @@ int show_stack(const fs::path& directory, std::uint32_t rank) {
   for (const Time deadline = Time::clock::now() + kAnswerTime; Time::clock::now() < deadline;) {
     // Again and again, since another's request may take its place.
     reach(machine, [&](pid_t process) {
-      return DirectoryLock::is_open_in(process, machine.directory) && ask_for_stack(process, request);
+      return DirectoryLock::is_open_in(process, machine.directory) &&
+             ask_for_stack(process, request);
     });
     pause_briefly();
     const AgentReport report = read_report(machine.directory).value_or(AgentReport());
@@ -255,7 +256,8 @@ int show_stack(const fs::path& directory, std::uint32_t rank) {
     return 0;
   }
   terminal().say(fmt::format(
-      "rank {} on {} did not tell its stack. It may be stopped, or not have made its Job yet, and an "
+      "rank {} on {} did not tell its stack. It may be stopped, or not have made its Job yet, and "
+      "an "
       "MPI program tells none. Try gdb there, with the process id from `polder status --json`",
       rank, machine.report.member.name));
   return exit_status(Outcome::kUnknown);

@@ -37,14 +37,32 @@ void tell_frame(const char* address) {
   std::ignore = ::write(STDERR_FILENO, line.data(), end + 1 - line.data());
 }
 
-void on_signal(int number) {
+void resume_call([[maybe_unused]] const siginfo_t& signal, [[maybe_unused]] ucontext_t& context) {
+#ifdef __x86_64__
+  constexpr int kBytesOfACall = 2;
+  auto& registers = context.uc_mcontext.gregs;
+  const auto tag = reinterpret_cast<std::uint64_t>(signal.si_value.sival_ptr);
+  const std::uint64_t number = tag % kSystemCalls;
+  if (signal.si_code != SI_QUEUE || registers[REG_RAX] != -EINTR ||
+      tag != tag_of_call(number, registers[REG_RSP], registers[REG_RIP]))
+    return;
+  registers[REG_RAX] = static_cast<greg_t>(number);
+  registers[REG_RIP] -= kBytesOfACall;
+#endif
+}
+
+void on_signal(int number, siginfo_t* signal, void* context) {
   const int error = errno;
   std::array<void*, kMostFrames> frames;
   const int count = ::backtrace(frames.data(), kMostFrames);
   // A return address may belong to the line after its call.
   for (int at = kOwnFrames; at < count; ++at)
     tell_frame(static_cast<const char*>(frames[at]) - (at > kOwnFrames ? 1 : 0));
-  if (number != kStackSignal) std::raise(number);
+  if (number == kStackSignal) {
+    resume_call(*signal, *static_cast<ucontext_t*>(context));
+  } else {
+    std::raise(number);
+  }
   errno = error;
 }
 
@@ -62,9 +80,9 @@ void tell_stacks_on_signals() {
     struct sigaction action {};
     ::sigaction(number, nullptr, &action);
     if (action.sa_handler != SIG_DFL) continue;
-    action.sa_handler = on_signal;
+    action.sa_sigaction = on_signal;
     action.sa_flags =
-        static_cast<int>(number == kStackSignal ? SA_RESTART : SA_ONSTACK | SA_RESETHAND);
+        SA_SIGINFO | static_cast<int>(number == kStackSignal ? SA_RESTART : SA_ONSTACK | SA_RESETHAND);
     ::sigaction(number, &action, nullptr);
   }
 }

@@ -39,7 +39,7 @@ void Stacks::ask(Rank rank, pid_t process, std::optional<StackRequest> request) 
   if (request) stack.requests.push_back(*request);
   if (is_telling) return;
   stack.due = Time::clock::now() + kAnswerTime;
-  signal_each_thread(process, kStackSignal);
+  ask_each_thread_for_its_stack(process);
 }
 
 std::optional<std::string_view> Stacks::sift(Rank rank, std::string_view line) {

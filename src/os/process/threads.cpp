@@ -1,10 +1,14 @@
 #include "os/process/threads.hpp"
 
 #include <fmt/core.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
-#include <csignal>
+#include <array>
+#include <bit>
 #include <fstream>
 
+#include "model/stack_lines.hpp"
 #include "os/process/process.hpp"
 
 namespace polder {
@@ -22,9 +26,17 @@ void for_each_thread(pid_t process, const std::function<void(pid_t, const fs::pa
 
 }  // namespace
 
-void signal_each_thread(pid_t process, int number) {
+void ask_each_thread_for_its_stack(pid_t process) {
   for_each_thread(process, [&](pid_t owner, const fs::path& thread) {
-    ::tgkill(owner, std::stoi(thread.filename()), number);
+    siginfo_t signal{};
+    signal.si_code = SI_QUEUE;
+    std::ifstream call(thread / "syscall");
+    std::uint64_t number = 0;
+    std::array<std::uint64_t, 8> words{};  // six arguments, the stack and the code
+    call >> number >> std::hex;
+    for (std::uint64_t& word : words) call >> word;
+    if (call) signal.si_ptr = std::bit_cast<void*>(tag_of_call(number, words[6], words[7]));
+    ::syscall(SYS_rt_tgsigqueueinfo, owner, std::stoi(thread.filename()), kStackSignal, &signal);
   });
 }
 

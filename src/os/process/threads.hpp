@@ -5,7 +5,7 @@
 
 namespace polder {
 
-void signal_each_thread(pid_t process, int number);
+void ask_each_thread_for_its_stack(pid_t process);  // as in model/stack_lines.hpp
 
 bool is_held_by_a_debugger(pid_t process);
 

@@ -82,7 +82,8 @@ void tell_stacks_on_signals() {
     if (action.sa_handler != SIG_DFL) continue;
     action.sa_sigaction = on_signal;
     action.sa_flags =
-        SA_SIGINFO | static_cast<int>(number == kStackSignal ? SA_RESTART : SA_ONSTACK | SA_RESETHAND);
+        SA_SIGINFO |
+        static_cast<int>(number == kStackSignal ? SA_RESTART : SA_ONSTACK | SA_RESETHAND);
     ::sigaction(number, &action, nullptr);
   }
 }

@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <deque>
 
+#include "agent/inputs/files/side_files.hpp"
 #include "agent/inputs/ledger/publisher.hpp"
 #include "model/codec.hpp"
 #include "model/memory_store.hpp"
@@ -117,6 +118,18 @@ TEST_F(InputPublisher, StoresAFileOnceWhateverElseWasReadButKeepsAFolderWhole) {
   machines_.front().add({{"tides", {Kind::kSmallFolder}}, {"tides/west", {Kind::kData, 4}}});
   await_notices(1);
   EXPECT_EQ(first_of(sent_[0]).size(), 2);
+}
+
+TEST_F(InputPublisher, StoresATileAndItsSideFilesUnderOneKey) {
+  const Record none{Kind::kData};
+  add_machine().add({{"north", {Kind::kData, 2}},
+                     {kSideFileOf + "north", none},
+                     {"south", {Kind::kData, 3}},
+                     {kSideFileOf + "south", none}});
+  add_machine().add({{"south", {Kind::kData, 3}}, {kSideFileOf + "south", none}});
+  await_notices(2);
+  settle();
+  EXPECT_EQ(store_.list(kWatchedPrefix).size(), 2);
 }
 
 TEST_F(InputPublisher, LeavesACopyToTheMachineThatAskedFirst) {

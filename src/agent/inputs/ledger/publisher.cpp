@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "agent/inputs/files/side_files.hpp"
 #include "model/codec.hpp"
 
 namespace polder::inputs {
@@ -197,6 +198,7 @@ void Publisher::draw_up_notices(bool defers) {
   // Whoever has heard of a small folder takes any file without a record for a new one.
   const bool is_whole =
       std::ranges::any_of(batch, [](const auto& one) { return one.second.is_folder(); });
+  std::map<std::string, Ledger> by_file;  // a mosaic has a record of side files for each tile
   Ledger rest;
   Ledger written;
   for (auto& [name, record] : batch) {
@@ -206,11 +208,13 @@ void Publisher::draw_up_notices(bool defers) {
     record.copied = copy != nullptr && !is_anothers;
     if (record.written) written[name].written = true;
     if (is_of_one_file(record) && !is_whole) {
-      add_notice({{name, std::move(record)}});
+      by_file[name.substr(name.starts_with(kSideFileOf) ? kSideFileOf.size() : 0)][name] =
+          std::move(record);
     } else {
       rest[name] = std::move(record);
     }
   }
+  for (const auto& [file, records] : by_file) add_notice(records);
   if (!rest.empty()) add_notice(rest);
   written_.reset();
   if (written.empty()) return;

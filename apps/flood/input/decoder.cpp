@@ -193,14 +193,17 @@ std::optional<Decoder::Values> Decoder::from_tiles(const Window& stored) {
         part.shifted(tile.source.top - tile.cells.top, tile.source.left - tile.cells.left);
     blocks->preload(source);
     Values own = cells_of<double>(*dataset->GetRasterBand(1), GDT_Float64, source, file_.path);
+    blocks->release(source);
     if (!blank(own, nodata_.value_or(kMissing))) return std::nullopt;
     const bool is_clear = tile.nodata.has_value();  // so an earlier tile shows through
     for (Index row = part.top; row < part.bottom; ++row) {
       const double* const from = &own[(row - part.top) * part.columns()];
       double* const to = all.at(row, part.left);
-      std::transform(from, from + part.columns(), to, to, [=](double above, double below) {
-        return is_clear && std::isnan(above) ? below : above;
-      });
+      const auto either = [](double above, double below) {
+        return std::isnan(above) ? below : above;
+      };
+      is_clear ? std::transform(from, from + part.columns(), to, to, either)
+               : std::copy_n(from, part.columns(), to);
     }
   }
   return values;

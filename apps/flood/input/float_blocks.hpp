@@ -18,7 +18,12 @@ class FloatBlocks {
   // Puts the blocks over these cells into GDAL's cache. GDAL itself meets any that is irregular.
   void preload(const Window& cells);
 
+  // Takes those out that end within these cells. Cells are read downwards, so the next blocks can
+  // have their memory.
+  void release(const Window& cells);
+
  private:
+  Window blocks_over(const Window& cells) const;
   std::optional<std::vector<std::uint8_t>> inflated(int row, int column);
 
   GDALRasterBand& band_;

@@ -1,4 +1,6 @@
 // polder-flood: one worker of a forecast.
+#include <malloc.h>
+
 #include <fstream>
 #include <polder/input.hpp>
 #include <polder/polder.hpp>
@@ -84,10 +86,18 @@ void run(polder::Job& job, Options options) {
   run_forecast(job, commission);
 }
 
+// Rasters pass through buffers of a few MiB. The C library would return each to the system, and
+// fresh pages are dear on virtual machines (journal/flood-edges.md).
+void reuse_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 32 << 20);
+}
+
 }  // namespace
 }  // namespace flood
 
 int main(int argc, char** argv) {
+  flood::reuse_freed_memory();
   polder::Job job;
   try {
     if (const auto options = flood::parse_options(argc, argv)) flood::run(job, *options);

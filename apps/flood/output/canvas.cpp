@@ -72,17 +72,9 @@ void Canvas::text(const Point& baseline, const std::string& text, const Letterin
   cairo_fill(pen);
 }
 
-void Canvas::picture(const Frame& frame, const Picture& picture, double scale) {
-  const auto byte = [](double share) {
-    return static_cast<std::uint32_t>(std::lround(std::clamp(share, 0.0, 1.0) * 255));
-  };
-  std::vector<std::uint32_t> pixels;
-  pixels.reserve(picture.pixels.size());
-  for (const auto& [red, green, blue] : picture.pixels) {
-    pixels.push_back(byte(red) << 16 | byte(green) << 8 | byte(blue));
-  }
+void Canvas::picture(const Frame& frame, Picture picture, double scale) {
   cairo_surface_t* source = cairo_image_surface_create_for_data(
-      reinterpret_cast<unsigned char*>(pixels.data()), CAIRO_FORMAT_RGB24, picture.width,
+      reinterpret_cast<unsigned char*>(picture.pixels.data()), CAIRO_FORMAT_RGB24, picture.width,
       picture.height, 4 * picture.width);
   cairo_t* pen = pen_.get();
   cairo_save(pen);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cairo.h>
+#include <algorithm>
+#include <cstdint>
 
 #include <filesystem>
 #include <memory>
@@ -15,6 +17,12 @@ struct Colour {
 
   static constexpr Colour hex(unsigned code) {
     return {(code >> 16) / 255.0, (code >> 8 & 0xff) / 255.0, (code & 0xff) / 255.0};
+  }
+  std::uint32_t code() const {  // undoes that
+    const auto byte = [](double share) {
+      return (static_cast<std::uint32_t>(std::clamp(share, 0.0, 1.0) * 510) + 1) / 2;
+    };
+    return byte(red) << 16 | byte(green) << 8 | byte(blue);
   }
   Colour towards(const Colour& other, double share) const {
     return {red + share * (other.red - red), green + share * (other.green - green),
@@ -49,7 +57,7 @@ struct Lettering {
 
 struct Picture {
   int width = 0, height = 0;
-  std::vector<Colour> pixels;
+  std::vector<std::uint32_t> pixels;
 };
 
 // The few strokes that a map needs, on white paper.
@@ -64,7 +72,7 @@ class Canvas {
   void text(const Point& baseline, const std::string& text, const Lettering& lettering = {});
 
   // Draws each pixel `scale` wide from the frame's top left, and cuts off what does not fit.
-  void picture(const Frame& frame, const Picture& picture, double scale);
+  void picture(const Frame& frame, Picture picture, double scale);
 
   std::string png() const;
 

@@ -49,7 +49,7 @@ Picture paint_relief(const Overview& overview, double cell_size,
   const double steep = std::max(3 * slope_sum / static_cast<double>(window.size()), 1e-3);
 
   Picture picture{static_cast<int>(window.right), static_cast<int>(window.bottom),
-                  std::vector(window.size(), kNoGround)};
+                  std::vector(window.size(), kNoGround.code())};
   for_each_with_ground(overview, [&](Index row, Index column, const Overview::Patch& patch) {
     const double height = (patch.bed() - lowest) / std::max(highest - lowest, 1.0);
     Colour colour = kLowland.towards(kUpland, std::sqrt(height));
@@ -60,7 +60,8 @@ Picture paint_relief(const Overview& overview, double cell_size,
     if (patch.value == Overview::kNormalWater) colour = kNormalWaterColour;
     if (patch.value > 0) light /= 4;
     picture.pixels[row * window.right + column] =
-        light > 0 ? colour.towards(kPaper, 0.7 * light) : colour.towards(kShadow, -0.55 * light);
+        (light > 0 ? colour.towards(kPaper, 0.7 * light) : colour.towards(kShadow, -0.55 * light))
+            .code();
   });
   return picture;
 }

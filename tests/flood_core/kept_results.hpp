@@ -34,6 +34,8 @@ class KeptResults final : public Results {
 
   const Blocks& blocks() const override { return blocks_; }
 
+  bool reads(FinalCells::Values FinalCells::*) const override { return true; }
+
   PackedBlock pack(const FinalCells& block) const override {
     PackedBlock packed;
     for_each_cell(block.window(), [&](Index row, Index column) {

@@ -5,7 +5,7 @@
 namespace flood {
 
 BlockOwners::BlockOwners(const Blocks& blocks, std::span<const Window> boxes)
-    : owners_(blocks.count()), pieces_(blocks.count()), blocks_(boxes.size()) {
+    : owners_(blocks.count()), pieces_(blocks.count()), blocks_(boxes.size()), ends_(boxes.size()) {
   std::vector<std::size_t> covered(blocks.count());
   for (int rank = 0; rank < std::ssize(boxes); ++rank) {
     for (const Index block : blocks.touching(boxes[rank])) {
@@ -24,13 +24,12 @@ BlockOwners::BlockOwners(const Blocks& blocks, std::span<const Window> boxes)
       throw std::logic_error("the workers' boxes do not tile the grid");
     }
   }
-  std::vector<Index> ends(boxes.size());  // by owner
   for (int rank = 0; rank < std::ssize(boxes); ++rank) {
     for (const Index block : blocks.touching(boxes[rank])) {
       if (owners_[block] == rank) continue;
       const Window cells = blocks.window(block) & boxes[rank];
-      pieces_[block].push_back({rank, ends[owners_[block]], cells});
-      ends[owners_[block]] += static_cast<Index>(cells.size());
+      pieces_[block].push_back({rank, ends_[owners_[block]], cells});
+      ends_[owners_[block]] += static_cast<Index>(cells.size());
     }
   }
 }

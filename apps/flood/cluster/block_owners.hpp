@@ -20,11 +20,13 @@ class BlockOwners {
   int owner(Index block) const { return owners_[block]; }
   const std::vector<Index>& blocks_of(int rank) const { return blocks_[rank]; }
   const std::vector<Piece>& pieces_for(Index block) const { return pieces_[block]; }
+  std::size_t cells_of_pieces(int owner) const { return ends_[owner]; }
 
  private:
   std::vector<int> owners_;
   std::vector<std::vector<Piece>> pieces_;
   std::vector<std::vector<Index>> blocks_;
+  std::vector<Index> ends_;  // of the pieces, by owner
 };
 
 }  // namespace flood

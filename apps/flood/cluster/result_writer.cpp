@@ -28,10 +28,14 @@ Index turn_bytes(const polder::Job& job) {
   return kBytesOfAPod * std::clamp(job.ranks() / job.pod().size(), 16, 64);
 }
 
-// Those that are not absent. All workers that hold cells have the same.
-std::vector<FinalCells::Values FinalCells::*> planes_of(const FinalCells& cells) {
+// Those that are not absent, and that any `reader` reads. All workers that hold cells have the
+// same.
+std::vector<FinalCells::Values FinalCells::*> planes_of(const FinalCells& cells,
+                                                        const Results* reader) {
   std::vector planes(FinalCells::kPlanes.begin(), FinalCells::kPlanes.end());
-  std::erase_if(planes, [&](auto plane) { return (cells.*plane).data == nullptr; });
+  std::erase_if(planes, [&](auto plane) {
+    return (cells.*plane).data == nullptr || (reader != nullptr && !reader->reads(plane));
+  });
   return planes;
 }
 
@@ -126,12 +130,16 @@ class ResultWriter::Writing {
     }
     for (const Step& step : job_.once()) {
       const FinalCells own = cells_(step);
-      const auto planes = planes_of(own);
+      const auto planes = planes_of(own, box_.empty() ? nullptr : &results_());
+      std::map<int, std::size_t> sizes;
+      for (const Index block : blocks_.touching(box_))
+        sizes[owners_.owner(block)] += planes.size() * (blocks_.window(block) & box_).size();
       std::map<int, std::vector<float>> parcels;
       for (const Index block : blocks_.touching(box_)) {
         if (owners_.owner(block) == step.rank()) continue;
         const Window cells = blocks_.window(block) & box_;
         std::vector<float>& parcel = parcels[owners_.owner(block)];
+        parcel.reserve(sizes[owners_.owner(block)]);
         float* const piece = &*parcel.insert(parcel.end(), planes.size() * cells.size(), 0);
         for (std::size_t plane = 0; plane < planes.size(); ++plane)
           copy_overlap(own.*planes[plane], plane_in(piece, cells, plane));
@@ -144,7 +152,10 @@ class ResultWriter::Writing {
                    std::span<const float> pieces) const {
     const Window window = blocks_.window(block);
     if (owners_.pieces_for(block).empty()) return results.pack(own.part(window));
-    const auto planes = planes_of(own);
+    auto planes = planes_of(own, &results);
+    // A save of an earlier release has all planes.
+    if (pieces.size() > planes.size() * owners_.cells_of_pieces(job_.rank()))
+      planes = planes_of(own, nullptr);
     std::vector<float> values(planes.size() * window.size());
     FinalCells whole;
     for (std::size_t plane = 0; plane < planes.size(); ++plane) {

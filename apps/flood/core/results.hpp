@@ -185,7 +185,8 @@ class Results {
   virtual ~Results() = default;
 
   virtual const Blocks& blocks() const = 0;
-  virtual PackedBlock pack(const FinalCells& block) const = 0;  // on any thread
+  virtual bool reads(FinalCells::Values FinalCells::*plane) const = 0;  // or `pack` does without
+  virtual PackedBlock pack(const FinalCells& block) const = 0;          // on any thread
   virtual std::vector<BlockPlace> place(std::span<const BlockSizes> sizes) const = 0;  // of all
 
   // Touches no file. All who give one number have the same draft.

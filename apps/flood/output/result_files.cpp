@@ -296,11 +296,19 @@ class ResultFiles final : public Results, public Contents {
 
   const Blocks& blocks() const override { return blocks_; }
 
+  bool reads(FinalCells::Values FinalCells::*plane) const override {
+    constexpr std::array kOfMap{&FinalCells::bed, &FinalCells::greatest_depth,
+                                &FinalCells::arrival_time};
+    return std::ranges::count(kOfMap, plane) > 0 ||
+           (plane == &FinalCells::breached_bed && !packed_layers_.empty()) ||
+           std::ranges::count(packed_layers_, plane, &Layer::member) > 0;
+  }
+
   PackedBlock pack(const FinalCells& cells) const override {
     const Window& block = cells.window();
     const Window square{block.top, block.left, block.top + blocks_.side(),
                         block.left + blocks_.side()};
-    std::vector<float> values(square.size(), kNoData);
+    std::vector<float> values(packed_layers_.empty() ? 0 : square.size(), kNoData);
     const Plane<float> plane{values.data(), square};
     PackedBlock packed;
     std::vector<std::string> parts(packed_layers_.size() + shared_files());

@@ -23,7 +23,7 @@ A block has 64 nodes. They must be alike in their part of a heterogeneous job, t
 ## A step must not tie its nodes' fates together
 
 - The step has `--no-kill --kill-on-bad-exit=0 --wait=0`, whatever the site's defaults are.
-- As we read srun, it ends a step on all nodes if it cannot launch on one, or if its connection to one breaks. So the trunk kills its srun once the porters have answered, or 3 s after the last that did.
+- As we read srun, it ends a step on all nodes if it cannot launch on one, or if its connection to one breaks. So the trunk kills its srun once the porters have answered, or 7 s after the first did.
   The step lives on without it. No relay starts before then, so an srun that gives up kills no agent.
 - Slurm refuses a step if one of its nodes has left the allocation, so the trunk asks first.
 

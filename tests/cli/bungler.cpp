@@ -1,4 +1,5 @@
 // Rank 1 goes wrong in superstep 3: bungler crashes|overflows|waits|overruns GATE_FILE
+// With "all crash", all do so at once.
 // One that waits does so until the file is there, and leaves its process id in GATE_FILE.pid.
 #include <unistd.h>
 
@@ -33,7 +34,7 @@ int main(int, char** words) {
   const auto total = job.state<std::int64_t>("total");
   for (auto& step : job.supersteps(6)) {
     const bool errs = job.rank() == 1 && step.number() == 3;
-    if (errs && mistake == "crashes") read_the_gauge(nowhere);
+    if ((errs && mistake == "crashes") || mistake == "all crash") read_the_gauge(nowhere);
     if (errs && mistake == "overflows") follow_the_river(0);
     if (errs && mistake == "waits") wait_at_the_gate(words[2]);
     const auto next = step.number() % 2 == 1 ? step.write(water) : step.update(water);

@@ -60,9 +60,9 @@ def finish(machines, dawdler):
 
 
 def test_a_new_job_starts_short_and_seats_the_machine_that_comes_late(start_machine, dawdler):
-    machines = [start_machine(number, "--cut-off-after 5", machines=4) for number in range(3)]
+    machines = [start_machine(number, "--cut-off-after 10", machines=4) for number in range(3)]
     machines[0].wait_for_superstep(2)
-    machines.append(start_machine(3, "--cut-off-after 5", machines=4))
+    machines.append(start_machine(3, "--cut-off-after 10", machines=4))
     machines[3].wait_for(lambda status: any(one["workers"] for one in status["machines"]), "a seat")
     finish(machines, dawdler)
 

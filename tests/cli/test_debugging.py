@@ -42,6 +42,11 @@ def test_a_crash_prints_its_stack(start_job, options, mistake, function):
     assert re.search(rf"rank 1\]   #0 {function}\S*.* at \S+bungler.cpp:\d+\n", result.stderr)
 
 
+def test_workers_that_all_crash_print_a_stack_before_the_job_ends(start_job):
+    result = start_job("--shape 4 --protect off", program("bungler"), "all crash").finish()
+    assert result.status == 1 and result.stderr.count("#0 read_the_gauge") == 1, result.stderr
+
+
 def test_a_hang_prints_its_stack(start_job, tmp_path):
     gate = tmp_path / "gate"
     job = start_job(f"{THREE} --hung-after 4", program("bungler"), "waits", gate)
@@ -84,17 +89,19 @@ def test_a_python_program_shows_its_own_calls(start_job, tmp_path):
 
 
 def test_a_worker_in_a_debugger_is_not_ended(start_job, tmp_path):
-    gate, ready = tmp_path / "gate", tmp_path / "ready"
-    debugger = "gdb -q -nx -batch -ex 'break wait_at_the_gate' -ex run"
-    debugger += f" -ex 'shell touch {ready}; until [ -e {gate} ]; do sleep 0.1; done' -ex continue"
-    wrapper = f'[ $POLDER_RANK = 1 ] && exec {debugger} --args "$@" >/dev/null; exec "$@"'
+    gate, loaded, ready = (tmp_path / name for name in ("gate", "loaded", "ready"))
+    orders = "break main", "run", "break wait_at_the_gate", f"shell touch {loaded}", "continue"
+    orders += f"shell touch {ready}; until [ -e {gate} ]; do sleep 0.1; done", "continue"
+    debugger = "gdb -q -nx -batch " + " ".join(f"-ex '{order}'" for order in orders)
+    # Nobody waits for rank 1 while gdb loads it.
+    wrapper = f'[ $POLDER_RANK = 1 ] && exec {debugger} --args "$@" >/dev/null; '
+    wrapper += f'until [ -e {loaded} ]; do sleep 0.1; done; exec "$@"'
     command = "sh", "-c", wrapper, "-", program("bungler"), "waits", gate
-    job = start_job(f"{THREE} --spares 1 --hung-after 3", *command)
+    job = start_job(f"{THREE} --spares 1 --hung-after 6", *command)
     wait_until(ready.exists, "the breakpoint")
-    before = job.status()["pods"][0]["rollbacks"]
-    time.sleep(7)
-    assert job.status()["pods"][0]["rollbacks"] == before
+    time.sleep(9)
     check_finish(job, gate)
+    assert job.status()["pods"][0]["rollbacks"] == 0, job.stderr
 
 
 @pytest.mark.parametrize("mistake", ["overruns", "none"])

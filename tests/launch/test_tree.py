@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from lab import HEAD, Ssh
+from local_cluster import program, run
 
 
 def logged_in_from(lab, host):
@@ -47,6 +48,15 @@ def test_a_new_job_starts_without_a_host(lab, launch, ticker, shape, machines, m
     job.wait_for(shows_all(machines))
     assert f"starting without {missing}" in job.stderr
     check_finish(lab, job, ticker, machines)
+
+
+def test_a_stack_comes_from_another_host(lab, launch, ticker):
+    job = launch("--shape 4 --logins 1", Ssh(lab).command)
+    job.wait_for(lambda now: sum(len(one["workers"]) for one in now["machines"]) == 4)
+    job.wait_for_superstep(2)
+    shown = run(*lab.on(HEAD), program("polder"), "stack", 3, "--dir", "job")
+    assert shown.status == 0 and re.search(r"#\d+ main .*ticker", shown.stdout), shown.stderr
+    check_finish(lab, job, ticker, 4)
 
 
 @pytest.mark.parametrize("host_letters", ["abcdefgh"])

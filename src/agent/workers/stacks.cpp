@@ -59,31 +59,30 @@ std::optional<std::string_view> Stacks::sift(Rank rank, std::string_view line) {
   return mark > 0 ? std::optional(line.substr(0, mark)) : std::nullopt;
 }
 
-// In a process of its own, as that may take seconds. False if the stack is done with at once.
-bool Stacks::name_frames(Place stack) {
+bool Stacks::is_naming() const {
+  return std::ranges::any_of(stacks_, [](const Stack& stack) { return stack.namer != nullptr; });
+}
+
+// In a process of its own, as that may take seconds.
+void Stacks::name_frames(Place stack) {
   std::string places;
   for (const std::string& frame : stack->frames) places += frame.substr(frame.find(' ') + 1);
-  const bool is_news =
-      !stack->requests.empty() || printed_.insert(std::hash<std::string>()(places)).second;
-  if (!is_news) stack->frames.clear();
-  if (!stack->frames.empty()) try {
-      Command command{.arguments = {own_program(), "name-frames", "--"}};
-      std::ranges::copy(stack->frames, std::back_inserter(command.arguments));
-      stack->namer = std::make_unique<Process>(
-          loop_, command,
-          Process::Handlers{.on_end =
-                                [=, this](ProcessEnd end) {
-                                  if (end.success()) stack->frames.clear();
-                                  deliver(stack);
-                                },
-                            .on_output = [=](auto line) { stack->lines.emplace_back(line); },
-                            .on_error = [](auto) {}});
-      return true;
-    } catch (const std::runtime_error& error) {
-      stack->lines.emplace_back(error.what());
-    }
-  deliver(stack);
-  return false;
+  if (stack->requests.empty() && !printed_.insert(std::hash<std::string>()(places)).second)
+    stack->frames.clear();
+  if (stack->frames.empty()) return deliver(stack);
+  Command command{.arguments = {own_program(), "name-frames", "--"}};
+  std::ranges::copy(stack->frames, std::back_inserter(command.arguments));
+  const auto on_end = [=, this](ProcessEnd end) {
+    if (end.success()) stack->frames.clear();
+    deliver(stack);
+  };
+  const auto on_output = [=](std::string_view line) { stack->lines.emplace_back(line); };
+  try {
+    stack->namer = std::make_unique<Process>(loop_, command,
+                                             Process::Handlers{on_end, on_output, [](auto) {}});
+  } catch (const std::runtime_error&) {
+    deliver(stack);
+  }
 }
 
 // With the bare frames, if they have got no names.
@@ -96,24 +95,23 @@ void Stacks::deliver(Place stack) {
   if (stack->requests.empty()) {
     for (const std::string& line : stack->lines) print_(stack->rank, line);
   }
-  const std::function<void()> then = std::move(stack->then);
   stacks_.erase(stack);
-  if (then) then();
+  while (!waiting_.empty() && !is_naming()) waiting_.extract(waiting_.begin()).mapped()();
 }
 
 bool Stacks::print_last(Rank rank, std::function<void()> then) {
   const auto stack = find_open(rank);
-  if (stack == stacks_.end() || !name_frames(stack)) return false;
-  stack->then = std::move(then);
+  if (stack == stacks_.end()) return false;
+  name_frames(stack);
+  if (!is_naming()) return false;
+  waiting_[rank] = std::move(then);
   return true;
 }
 
 void Stacks::forget(Rank rank) {
-  for (Stack& stack : stacks_) {
-    if (stack.rank != rank) continue;
-    stack.then = {};
-    stack.due = {};  // or its successor's frames would join it
-  }
+  waiting_.erase(rank);
+  // Its successor's frames must not join these.
+  if (const auto stack = find_open(rank); stack != stacks_.end()) stack->due = {};
 }
 
 void Stacks::tick(Time now) {

@@ -20,8 +20,8 @@ class Stacks {
   // Of a worker's standard error. Returns what of it is no part of a stack, if anything.
   std::optional<std::string_view> sift(Rank rank, std::string_view line);
 
-  // For a worker that has ended. False if it left no new stack. Otherwise `then` follows once that
-  // is printed, unless the rank is forgotten first.
+  // For a worker that has ended. False unless it left a stack, and that or the same from another is
+  // yet to be printed. Then `then` follows, unless the rank is forgotten first.
   bool print_last(Rank rank, std::function<void()> then);
   void forget(Rank rank);
 
@@ -35,19 +35,20 @@ class Stacks {
     std::vector<std::string> frames;
     std::vector<std::string> lines;  // for people
     Time due;                        // when no more frames are expected
-    std::function<void()> then;
     std::unique_ptr<Process> namer;
   };
   using Place = std::list<Stack>::iterator;
 
   Place find_open(Rank rank);
   Stack& open(Rank rank);
-  bool name_frames(Place stack);
+  bool is_naming() const;
+  void name_frames(Place stack);
   void deliver(Place stack);
 
   asio::io_context& loop_;
   std::function<void(Rank, std::string_view)> print_;
   std::list<Stack> stacks_;
+  std::map<Rank, std::function<void()>> waiting_;
   std::set<std::size_t> printed_;  // hashes, since many workers crash at one place
   std::map<StackRequest, std::string> answers_;
   Time answers_expire_;

@@ -30,7 +30,7 @@ using asio::ip::tcp;
 
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kStepTime = 30s;      // half of a caller's patience
-constexpr Duration kStragglerTime = 3s;  // srun gives a silent node 10 s, and then ends the step
+constexpr Duration kStragglerTime = 7s;  // srun gives a silent node 10 s, and then ends the step
 constexpr Duration kConnectTime = 3s;
 constexpr Duration kIdleTime = 1s;  // in which a caller whose call has broken calls again
 
@@ -88,7 +88,7 @@ asio::awaitable<std::map<std::string, std::uint16_t>> SlurmTrunk::start_step() {
     for (const std::string& message : wire.receive(0ms).messages) {
       const auto address = decode<PorterAddress>(message);
       ports[address.node] = address.port;
-      deadline = clock_.now() + kStragglerTime;
+      if (ports.size() == 1) deadline = clock_.now() + kStragglerTime;
     }
   }
   if (wire.is_closed()) ports.clear();

@@ -12,8 +12,10 @@ import numpy as np
 from flood_physics.lab import Lab, Results
 from flood_physics.test_finer_runs import (
     drawn_coast,
+    quiet_lake,
     steep_waves,
     tide_through_gap,
+    wide_sound,
     write_storm_surge,
 )
 from local_cluster import run
@@ -40,7 +42,7 @@ def is_within_bound(name: str, scenario: Path, without: str, with_rule: str) -> 
 def main(without: str, with_rule: str, *seeds: str) -> int:
     with tempfile.TemporaryDirectory() as name:
         cases = {"storm-surge": write_storm_surge(Path(name) / "example")}
-        for make in steep_waves, tide_through_gap, drawn_coast:
+        for make in steep_waves, tide_through_gap, drawn_coast, wide_sound, quiet_lake:
             for seed in seeds:
                 case = f"{make.__name__} {seed}"
                 lab = Lab(Path(name) / case, case)

@@ -56,6 +56,29 @@ def drawn_coast(lab):
     return grid, dict(terrain=bed, initial_level=0, manning=manning, duration=2400, level=level)
 
 
+def wide_sound(lab):
+    """A weak tide runs far up a rough sound, on large cells. Friction sets its height."""
+    grid = Grid(150, 24, lab.pick(200, 600))
+    bed = -lab.pick(8, 14) + np.sin(grid.x / 4000) * np.sin(grid.y / 2500)
+    times = np.arange(0, 50001, 100)
+    tide = Series(times, lab.pick(0.03, 0.15) * (1 - np.cos(times * 2 * np.pi / 44700)))
+    level, manning = [dict(edge="west", level=tide)], lab.pick(0.02, 0.06)
+    return grid, dict(terrain=bed, initial_level=0, manning=manning, duration=50000, level=level)
+
+
+def quiet_lake(lab):
+    """It sloshes by a few centimetres around an island, while a river comes in and it rains."""
+    grid = Grid(120, 90, 25)
+    rim = np.hypot(grid.x / 1500 - 1, grid.y / 1125 - 1)
+    island = np.exp(-(np.hypot(grid.x - lab.pick(900, 2100), grid.y - 1000) / 150) ** 2)
+    bed = lab.pick(10, 30) * (rim**4 - 0.8 + island)
+    level = lab.pick(0.02, 0.15) * np.cos(grid.x / lab.pick(150, 900))
+    inflow = [dict(x=300, y=1125, radius=50, discharge=lab.pick(20, 200))]
+    depth = np.maximum(level - bed, 0)
+    keys = dict(manning=0.03, duration=1800, inflow=inflow, rain=[dict(rate=20)])
+    return grid, dict(terrain=bed, initial_depth=depth, **keys)
+
+
 def write_storm_surge(folder):
     shutil.copytree(Path(__file__).parents[2] / "examples/storm-surge", folder)
     assert run(sys.executable, folder / "make_estuary.py", 4).status == 0

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "answer.hpp"
+#include "core/first_evidence.hpp"
+#include "core/reference.hpp"
 
 namespace flood {
 namespace {
@@ -45,6 +47,24 @@ TEST(DeepWater, HasThePeaksOfOneStepForAllInFarFewerSteps) {
                        }),
               0.014);
   }
+}
+
+TEST(DeepWater, OnlyTheGroundOfATrenchReadsFar) {
+  const Problem problem = bay_with_bowl(500);
+  const Window grid = problem.grid();
+  Reference start(problem);
+  const Plane<const float> depth = start.water().depth.part(grid);
+  const scheme::DeepWater deep =
+      Clock::from(problem, first_evidence(problem, depth), {}, {start.ground().bed, depth, grid})
+          .deep_water(problem);
+  ASSERT_GT(deep.short_steps, 1);
+  const Model model(problem);
+  for_each_cell(grid, [&](Index row, Index column) {
+    const float share = *depth.at(row, column) / deep.common_depth;
+    if (share > 0.95F && share < 1) return;
+    EXPECT_EQ(model.may_be_deep(deep, start.ground(), {row, column, row + 1, column + 1}),
+              share >= 1);
+  });
 }
 
 TEST(DeepWater, AtAnOutflowTakesNoShortSteps) {

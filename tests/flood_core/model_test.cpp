@@ -86,7 +86,7 @@ void expect_reference_bits_with_short_steps(Problem problem) {
     problem.outflows = {Edge::kNorth};
     problem.time_step = time_step;
     problem.duration = 60 * time_step;
-    const scheme::DeepWater deep{6, short_steps};
+    const scheme::DeepWater deep{6, short_steps, short_steps == 2 ? -20 : kWall};
     Reference reference(problem);
     for (Clock clock(problem); !clock.finished(problem);) {
       Tick tick = clock.next(problem);

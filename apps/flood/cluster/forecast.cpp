@@ -90,7 +90,7 @@ class Forecast {
   Clock run() {
     Clock clock = Clock::from(
         problem_, has_early_loops_ ? Evidence{{pool_.speed(job_)}} : pool_.all(job_, problem_),
-        from_);
+        from_, pool_.levels(job_));
     if (problem_.time_step && !frames_ && !meetings_) {
       // Nothing needs all machines to reach the same step.
       const Index steps = fixed_step_count(problem_);
@@ -165,8 +165,14 @@ class Forecast {
 
   // The first review will see the currents.
   void begin_first_period(const polder::Step& step, const Evidence& here) const {
-    pool_.add(step, here);
+    pool_.add(step, here, levels_here(step));
     fields_.stencil().keep(step);
+  }
+
+  Levels levels_here(const polder::Step& step) const {
+    if (problem_.time_step) return {};
+    const Slice own = fields_.stencil().own(step);
+    return {fields_.ground(own).bed, fields_.water(own).depth, window_of(own.box())};
   }
 
   // Of the problem as it is now.
@@ -204,7 +210,7 @@ class Forecast {
 
   // It commits to nothing.
   void survey(const polder::Step& step, const Clock& clock) {
-    pool_.add(step, step.get(found_here_));
+    pool_.add(step, step.get(found_here_), levels_here(step));
     if (meetings_) meetings_->look(step, clock.time());
     if (deadline_) deadline_->look(step);
   }
@@ -216,7 +222,9 @@ class Forecast {
     const bool is_guessed = clock.awaits_review();
     if (is_guessed) {
       const auto [found, depths] = pool_.all(step, problem_);
-      if (!clock.review(problem_, found, depths) || !clock.goes_on_as(unreviewed)) return false;
+      if (!clock.review(problem_, found, depths, pool_.levels(step)) ||
+          !clock.goes_on_as(unreviewed))
+        return false;
     }
     if (meetings_ && !meetings_->hold_in_passing(step, clock)) return false;
     step.set(found_here_, {});
@@ -234,7 +242,7 @@ class Forecast {
       step.set(found_here_, {});
     }
     const auto [found, depths] = pool_.all(outer, problem_);
-    const bool stands = !is_guessed || clock.review(problem_, found, depths);
+    const bool stands = !is_guessed || clock.review(problem_, found, depths, pool_.levels(outer));
     if (frames_ && is_guessed) frames_->settle(outer, stands);
     const bool has_news = stands && meetings_ && meetings_->take_news(outer);
     if (has_news) {

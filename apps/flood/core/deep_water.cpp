@@ -68,13 +68,17 @@ class Waves {
                 get(flows(axis), at) / velocity);
   }
 
+  HWY_INLINE Mask has_deep_water(Index at) const {
+    return both(get(planes_.old_depth, at) > step_.deep.common_depth,
+                get(planes_.bed, at) < step_.deep.bed_below);
+  }
+
   HWY_INLINE void weigh(int axis) const {
     const Plane<float> weights = planes_.weights[axis];
     const Lanes common = step_.deep.common_depth;
     const Lanes per_depth = scheme::kMostShortWeight / step_.spared_depth;
     for (Index at = 0; at < count_; at += kLanes) {
-      const auto is_deep =
-          max(get(planes_.old_depth, at), get(planes_.old_depth, at + to_next(axis))) > common;
+      const auto is_deep = either(has_deep_water(at), has_deep_water(at + to_next(axis)));
       if (!any(is_deep)) continue;
       const Lanes weight = max(face_depth(axis, at) - common, 0.0F) * per_depth;
       put(only(is_deep, min(weight, scheme::kMostShortWeight)), weights.data + at);

@@ -33,6 +33,10 @@ class Model {
                const Water& next, const Window& box, const Window& counted = {},
                kernel::Cells cells = kernel::Cells::kAnywhere, const Nodes& nodes = {}) const;
 
+  // A cell's new value depends on cells more than one away only within the reach of such ground.
+  bool may_be_deep(const scheme::DeepWater& deep, const GroundView& ground,
+                   const Window& box) const;
+
   // A cell that has only resting cells around it keeps its values, unless a step stirs it.
   bool rests(const GroundView& ground, const WaterView& water, const Window& box) const;
   std::vector<Window> stirred(std::span<const Terms> steps) const;

@@ -105,8 +105,9 @@ Summary run_serial(const Problem& given, Results* results) {
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);
 
+  const auto levels = [&] { return Levels(model->ground().bed, model->water().depth, grid); };
   Clock clock = Clock::from(problem, first_evidence(problem, model->water().depth.part(grid)),
-                            {problem.start_time});
+                            {problem.start_time}, levels());
   const WaterBuffer kept(grid);
   while (!clock.finished(problem)) {
     copy(model->water(), kept.water(), grid);
@@ -121,7 +122,7 @@ Summary run_serial(const Problem& given, Results* results) {
       if (tick.is_sounded) depths.add(model->water().depth, grid, problem.dry_depth);
       if (record) record->after(tick, outcome, *model);
     } while (!clock.ends_period(problem));
-    if (clock.awaits_review() && !clock.review(problem, found, depths)) {
+    if (clock.awaits_review() && !clock.review(problem, found, depths, levels())) {
       copy(kept.water(), model->water(), grid);
       model->switchboard() = kept_nodes;
       record = kept_record;

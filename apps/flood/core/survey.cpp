@@ -15,15 +15,18 @@ constexpr float kShallowestClass = 0.5F;  // m. It holds all that is shallower t
 constexpr int kClassShift = 20;           // of a float's bits
 constexpr auto kFirstClass = std::bit_cast<std::uint32_t>(kShallowestClass) >> kClassShift;
 
+std::size_t class_of(float depth) {
+  const auto bits = std::bit_cast<std::uint32_t>(std::max(depth, kShallowestClass));
+  return std::min<std::size_t>((bits >> kClassShift) - kFirstClass, Soundings::kClasses - 1);
+}
+
 }  // namespace
 
 void Soundings::add(const Plane<const float>& depth, const Window& cells, float dry_depth) {
   const float least = std::max(kFloodedDepth, dry_depth);
   for_each_cell(cells, [&](Index row, Index column) {
     const float value = *depth.at(row, column);
-    if (!(value >= least)) return;
-    const auto bits = std::bit_cast<std::uint32_t>(std::max(value, kShallowestClass));
-    ++counts[std::min<std::size_t>((bits >> kClassShift) - kFirstClass, kClasses - 1)];
+    if (value >= least) ++counts[class_of(value)];
   });
 }
 
@@ -37,6 +40,21 @@ float Soundings::depth_of_all_but(double share) const {
   std::uint32_t end = kClasses;
   while (end > 1 && counts[end - 1] <= spare) spare -= counts[--end];
   return std::bit_cast<float>((kFirstClass + end) << kClassShift);
+}
+
+Levels::Levels(const Plane<const float>& bed, const Plane<const float>& depth, const Window& cells)
+    : Levels() {
+  for_each_cell(cells, [&](Index row, Index column) {
+    const float value = *depth.at(row, column);
+    if (!(value >= kFloodedDepth)) return;
+    const float level = *bed.at(row, column) + value;
+    if (float& known = highest[class_of(value)]; level > known) known = level;
+  });
+}
+
+std::optional<float> Levels::highest_beyond(float depth) const {
+  const float level = *std::max_element(highest.begin() + class_of(depth), highest.end());
+  return std::isfinite(level) ? std::optional(level) : std::nullopt;
 }
 
 Survey survey_at_rest(float depth) { return {.speed = scheme::kWaveWeight * std::sqrt(depth)}; }

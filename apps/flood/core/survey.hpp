@@ -1,5 +1,8 @@
 #pragma once
 
+#include <limits>
+#include <optional>
+
 #include "core/water.hpp"
 
 namespace flood {
@@ -30,7 +33,18 @@ struct Soundings {
   std::array<Index, kClasses> counts{};
 };
 
-// All that the review of a period needs to know.
+// The highest level of the water in each of those classes. The greater of two parts' counts.
+struct Levels {
+  Levels() { highest.fill(-std::numeric_limits<float>::infinity()); }
+  Levels(const Plane<const float>& bed, const Plane<const float>& depth, const Window& cells);
+
+  // Or of water that is nearly so deep. Absent if there is none.
+  std::optional<float> highest_beyond(float depth) const;
+
+  std::array<float, Soundings::kClasses> highest;
+};
+
+// With the Levels, all that the review of a period needs to know.
 struct Evidence {
   Survey survey;     // of all its steps
   Soundings depths;  // after the last

@@ -9,6 +9,7 @@
 #include "core/grains.hpp"
 #include "core/mix.hpp"
 #include "core/plane_buffer.hpp"
+#include "core/rain.hpp"
 
 namespace flood {
 namespace {
@@ -48,7 +49,9 @@ TEST(RainMap, GivesEachCellItsPixelsRainAlsoAfterItsCellsHaveMoved) {
     const RainMap first(rain, 0, {130, 130, 140, 140}, nullptr);
     const RainMap map(rain, 0, box, &first);
     const PlaneBuffer planes(box.grown(5), 2);
-    std::int64_t grains = map.fall(3.3, 4.1, planes.plane(0), planes.plane(1), box);
+    const Shower shower{std::make_shared<Spell>(Spell{.map = map}), 3.3, 4.1};
+    Volume grains = shower.fall({.bed = planes.plane(0)}, planes.plane(1), box) /
+                    volume_of(static_cast<float>(scheme::kGrain));
     const std::vector<Window> wet = map.wet();
     for_each_cell(box, [&](Index row, Index column) {
       const double rate =
@@ -60,7 +63,7 @@ TEST(RainMap, GivesEachCellItsPixelsRainAlsoAfterItsCellsHaveMoved) {
       const auto has_it = [&](const Window& one) { return one.contains(row, column); };
       ASSERT_TRUE(rate == 0 || std::ranges::any_of(wet, has_it));
     });
-    ASSERT_EQ(grains, 0);
+    ASSERT_TRUE(grains == 0);
   }
 }
 

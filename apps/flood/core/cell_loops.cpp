@@ -11,7 +11,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "core/columns-inl.hpp"
+#include "core/moving-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
@@ -19,36 +19,18 @@ namespace flood::kernel::HWY_NAMESPACE {
 constexpr auto kGrain = static_cast<float>(scheme::kGrain);
 constexpr Index kRowsAhead = 2;  // of a plane that a loop is the first to read in a step
 
-HWY_INLINE Vector grain_scale(Vector depth) {
-  return from_bits(bits(max(depth, scheme::kGrainScale)) & scheme::kExponentBits).values;
-}
-
-std::int64_t AddRain(const std::int32_t* before, const std::int32_t* grains,
-                     const Plane<const float>& bed, const Plane<float>& depth, const Window& box) {
-  const hn::RebindToSigned<Wide> whole;
+std::int64_t AddRain(RainLines& rain, const Plane<const float>& bed, const Plane<float>& depth,
+                     const Window& box) {
   const Columns columns(depth, box);
-  const std::int32_t* const line = grains - (box.left - columns.first);
-  const std::int32_t* const totals = before - (box.left - columns.first);
   std::int64_t total = 0;
   for (Index row = box.top; row < box.bottom; ++row) {
-    const float* const beds = bed.at(row, columns.first);
+    if (!rain.go_to(row).is_wet) continue;
+    RainingRow raining(rain.from(columns.first), bed.at(row, columns.first));
     float* const depths = depth.at(row, columns.first);
-    auto sum = hn::Zero(whole);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      __builtin_prefetch(beds + at + kRowsAhead * bed.stride);
-      const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
-      const auto size = hn::ConvertTo(
-          whole, grain_scale(lanes.keep(load(depths + at))) * all(1 / scheme::kGrainScale));
-      // Only the total's remainder counts, which keeps these sums from wrapping.
-      const auto remainder = hn::AndNot(hn::Neg(size), hn::LoadU(whole, totals + at));
-      const auto from = remainder + hn::ShiftRight<1>(size);
-      const auto due =
-          ((from + hn::LoadU(whole, line + at)) & hn::Neg(size)) - (from & hn::Neg(size));
-      const auto added = hn::IfThenElseZero(is_ground, due);
-      sum += added;
-      lanes.store(fused(hn::ConvertTo(Wide(), added), all(kGrain), load(depths + at)), depths + at);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      lanes.store(raining.wet(at, lanes, load(depths + at)).values, depths + at);
     });
-    total += static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(whole, sum)));
+    total += raining.grains();
   }
   return total;
 }
@@ -181,9 +163,9 @@ HWY_EXPORT(StoredIn);
 HWY_EXPORT(RecordPeaks);
 HWY_EXPORT(RaiseHazards);
 
-std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
-                      const Plane<const float>& bed, const Plane<float>& depth, const Window& box) {
-  return HWY_DYNAMIC_DISPATCH(AddRain)(before, grains, bed, depth, box);
+std::int64_t add_rain(RainLines& rain, const Plane<const float>& bed, const Plane<float>& depth,
+                      const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(AddRain)(rain, bed, depth, box);
 }
 
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,

@@ -1,17 +1,15 @@
 #pragma once
 
 #include "core/ground.hpp"
+#include "core/rain_lines.hpp"
 #include "core/volume.hpp"
 
 // Vector loops for the forcing and the records, under the rules of kernel.hpp.
 namespace flood::kernel {
 
-// Adds a line of grains to the ground in each row of the box, as scheme::due_at, and returns how
-// many. Each line has kLineCells zeros on either side. A row's sum has 32 bits: at this width, 4 m
-// of rain in one step.
-inline constexpr Index kRainColumns = 512;
-std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
-                      const Plane<const float>& bed, const Plane<float>& depth, const Window& box);
+// Adds the rain to the ground in the box, and returns how many grains that is.
+std::int64_t add_rain(RainLines& rain, const Plane<const float>& bed, const Plane<float>& depth,
+                      const Window& box);
 
 // Takes from the depths in `box` what soaks away between two times, and returns how much.
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,

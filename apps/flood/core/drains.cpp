@@ -122,6 +122,12 @@ Volume Drains::drain(const scheme::Coefficients& step, const GroundView& ground,
   return lost;
 }
 
+bool Drains::lie_in(const Window& box) const {
+  bool found = false;
+  for_each_in(box, [&](const Drain&, Index, Index) { found = true; });
+  return found;
+}
+
 float Drains::greatest_depth(const Plane<const float>& depth, const Window& box) const {
   float greatest = 0;
   for_each_in(box, [&](const Drain&, Index row, Index column) {

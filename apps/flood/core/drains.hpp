@@ -33,6 +33,8 @@ class Drains {
   Volume drain(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                const Plane<float>& depth, const Window& box) const;
 
+  bool lie_in(const Window& box) const;
+
   float greatest_depth(const Plane<const float>& depth, const Window& box) const;
 
  private:

@@ -229,6 +229,13 @@ void Forcing::for_each_source(std::span<const Dose> doses, const auto& action) c
   for (const LevelEdge& edge : open_edges_.edges()) action(edge.cells);
 }
 
+bool Forcing::only_rains(const Dose& dose, const Window& cells) const {
+  bool has_source = false;
+  for_each_source({&dose, 1}, [&](const Window& at) { has_source |= !(at & cells).empty(); });
+  return !has_source && dose.showers.size() <= 1 && !problem_.has_infiltration() && !dose.weather &&
+         !dose.drains->lie_in(cells);
+}
+
 Window Forcing::stirred_in(const Dose& dose, const Window& cells) const {
   Window part;
   const auto add = [&](const Window& window) { part = part | (window & cells); };

@@ -40,6 +40,9 @@ class Forcing {
   // Whether any water arrives at rest in these cells.
   bool feeds(const Dose& dose, const Window& cells) const;
 
+  // Whether nothing acts on these cells but at most one shower, unless they are under a mask.
+  bool only_rains(const Dose& dose, const Window& cells) const;
+
   // Changes the depth in `box`, and returns what it has moved there. Where it feeds, it adds to
   // what has arrived. It sets the open edges' nodes in `stepped`. Throws InputError.
   Volumes apply(const Dose& dose, const GroundView& ground, const Nodes& nodes,

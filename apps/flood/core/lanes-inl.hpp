@@ -57,6 +57,15 @@ HWY_INLINE Vector fused(Vector a, Vector b, Vector c) {
 HWY_INLINE Vector rotate_up(Vector values) { return values; }
 #endif
 
+// The first lane of one vector, and the others of another.
+HWY_INLINE Vector with_first_of(Vector first, Vector others) {
+#if HWY_TARGET == HWY_AVX2  // where a choice by a mask takes three times as long
+  return {_mm256_blend_ps(others.raw, first.raw, 1)};
+#else
+  return hn::IfThenElse(hn::FirstN(Wide(), 1), first, others);
+#endif
+}
+
 // Vectors to which a number converts, so that a formula reads as it does for single values.
 struct Lanes {
   Lanes() = default;

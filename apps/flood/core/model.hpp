@@ -24,6 +24,7 @@ class Model {
     Volumes moved;           // in `counted`
     Window moving;           // the rest of the box was dry, and is as it was
     Plane<const float> bed;  // as the step had it, and as Breaches::lowered gives it
+    float deepest = 0;       // no old water in the box with its far sides is deeper
   };
 
   // Sets `box` in `next` from the cells within the tick's reach of it. `counted` is part of the

@@ -18,62 +18,26 @@ std::int64_t grains_until(const Accrual& fall, double time) {
   return static_cast<std::int64_t>(fall.until(time) / scheme::kGrain + 0.5);
 }
 
-// `panel` lies in the patchwork, and is at most kernel::kRainColumns wide. One line holds what a
-// row gets, and each strip's part of it is set anew only where a band begins.
-Volume fall_on_panel(const Shower& shower, const GroundView& ground, const Plane<float>& depth,
-                     const Window& panel) {
-  struct Strip {
-    Index left;
-    Index right;
-    const Patchwork::Band* band;
-    bool is_wet;
-  };
-  std::array<std::int32_t, kernel::kRainColumns + 2 * kLineCells> padded_line{};
-  const Plane<std::int32_t> line{&padded_line[kLineCells], {0, panel.left, 1, panel.right}};
-  auto padded_totals = padded_line;
-  const Plane<std::int32_t> totals{&padded_totals[kLineCells], line.window};
-  const auto enter_band = [&](Strip& strip) {
-    std::fill(line.at(0, strip.left), line.at(0, strip.right), 0);
-    std::fill(totals.at(0, strip.left), totals.at(0, strip.right), 0);
-    strip.is_wet = false;
-    for (const auto& [left, right, patch] : strip.band->runs) {
-      if (right <= strip.left || left >= strip.right) continue;
-      const Accrual& fall = shower.spell->falls[patch];
-      const auto grains =
-          Grains::between(grains_until(fall, shower.from), grains_until(fall, shower.until));
-      strip.is_wet |= grains.more != 0;
-      for (Index column = std::max(left, strip.left); column < std::min(right, strip.right);
-           ++column) {
-        *line.at(0, column) += grains.more;
-        *totals.at(0, column) =
-            static_cast<std::int32_t>(std::int64_t{*totals.at(0, column)} + grains.before);
-      }
+// As Shower::set_line, into a line of zeros.
+RainBand set_line_of_boxes(const Shower& shower, const Window& cells, const RainLine& line) {
+  const Patchwork& patchwork = *shower.spell->patchwork;
+  const Window wet = cells & patchwork.cells();
+  if (wet.empty() || wet.top > cells.top) return {wet.empty() ? cells.bottom : wet.top};
+  const Patchwork::Band& band = *patchwork.band_at(wet.top, wet.left);
+  bool is_wet = false;
+  for (const auto& [left, right, patch] : band.runs) {
+    if (right <= cells.left || left >= cells.right) continue;
+    const Accrual& fall = shower.spell->falls[patch];
+    const auto grains =
+        Grains::between(grains_until(fall, shower.from), grains_until(fall, shower.until));
+    is_wet |= grains.more != 0;
+    const Index end = std::min(right, cells.right) - cells.left;
+    for (Index at = std::max(left, cells.left) - cells.left; at < end; ++at) {
+      line.more[at] += grains.more;
+      line.before[at] = static_cast<std::int32_t>(std::int64_t{line.before[at]} + grains.before);
     }
-  };
-
-  std::array<Strip, kernel::kRainColumns / kStripColumns + 1> all_strips;
-  std::size_t count = 0;
-  for (Index left = panel.left; left < panel.right; left = all_strips[count++].right) {
-    const Index right = std::min((left / kStripColumns + 1) * kStripColumns, panel.right);
-    all_strips[count] = {left, right, shower.spell->patchwork->band_at(panel.top, left)};
-    enter_band(all_strips[count]);
   }
-  const std::span strips(all_strips.data(), count);
-
-  std::int64_t grains = 0;
-  for (Window rows = panel; rows.top < panel.bottom; rows.top = rows.bottom) {
-    rows.bottom = panel.bottom;
-    for (Strip& strip : strips) {
-      if (strip.band->bottom == rows.top) {
-        ++strip.band;
-        enter_band(strip);
-      }
-      rows.bottom = std::min(rows.bottom, strip.band->bottom);
-    }
-    if (std::ranges::none_of(strips, &Strip::is_wet)) continue;
-    grains += kernel::add_rain(totals.data, line.data, ground.bed, depth, rows);
-  }
-  return volume_of(static_cast<float>(scheme::kGrain)) * grains;
+  return {band.bottom, is_wet};
 }
 
 // Narrows the spell around `time` to the interval between two of `times`.
@@ -85,18 +49,21 @@ void narrow(Spell& spell, const std::vector<double>& times, double time) {
 
 }  // namespace
 
+RainBand Shower::set_line(const Window& cells, const RainLine& line) const {
+  std::fill_n(line.before, cells.columns(), 0);
+  std::fill_n(line.more, cells.columns(), 0);
+  return spell->map ? spell->map->set_line(from - spell->from, until - spell->from, cells, line)
+                    : set_line_of_boxes(*this, cells, line);
+}
+
 Volume Shower::fall(const GroundView& ground, const Plane<float>& depth, const Window& box) const {
-  if (spell->map) {
-    return volume_of(static_cast<float>(scheme::kGrain)) *
-           spell->map->fall(from - spell->from, until - spell->from, ground.bed, depth, box);
+  std::int64_t grains = 0;
+  for (Index left = box.left; left < box.right; left += RainLines::kMostColumns) {
+    const Window panel = box & Window{box.top, left, box.bottom, left + RainLines::kMostColumns};
+    RainLines lines(*this, panel);
+    grains += kernel::add_rain(lines, ground.bed, depth, panel);
   }
-  const Window cells = box & spell->patchwork->cells();
-  Volume total = 0;
-  for (Index left = cells.left; left < cells.right; left += kernel::kRainColumns) {
-    const Index right = std::min(left + kernel::kRainColumns, cells.right);
-    total += fall_on_panel(*this, ground, depth, {cells.top, left, cells.bottom, right});
-  }
-  return total;
+  return volume_of(static_cast<float>(scheme::kGrain)) * grains;
 }
 
 Rainfall::Rainfall(const Problem& problem)

@@ -27,6 +27,9 @@ struct Shower {
   double from = 0;
   double until = 0;
 
+  // For the first row of these cells, which lie in one strip. The line begins at their left.
+  RainBand set_line(const Window& cells, const RainLine& line) const;
+
   // Adds to the depths in `box`, and returns how much.
   Volume fall(const GroundView& ground, const Plane<float>& depth, const Window& box) const;
 };

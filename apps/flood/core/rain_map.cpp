@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "core/cell_loops.hpp"
 #include "core/parallel.hpp"
 #include "core/rain_grains.hpp"
 
@@ -108,37 +107,28 @@ Window wet_cells(const Tile& tile, std::span<const double> rates) {
   return wet;
 }
 
-std::int64_t fall_on(const Tile& tile, double from, double until, const Plane<const float>& bed,
-                     const Plane<float>& depth, const Window& box) {
-  using Line = std::array<std::int32_t, kSide + 2 * kLineCells>;
-  Line before{};  // by cell, after the padding. Both must be 0 beside the box
-  Line more{};
-  const Index skipped = box.left - tile.cells.left;
-  const Index start = kLineCells + skipped;
-  std::int64_t grains = 0;
-  auto band = std::ranges::upper_bound(tile.bands, box.top, {}, &Tile::Band::bottom);
-  for (Index top = box.top; top < box.bottom; top = band++->bottom) {
-    const auto rates = std::span(tile.rates).subspan(band->first_rate, band->pixels);
-    if (band->pixels == tile.cells.columns()) {
-      if (!rain_grains(rates.subspan(skipped, box.columns()), from, until, &before[start],
-                       &more[start]))
-        continue;
-    } else {
-      Line pixels_before;
-      Line pixels_more;
-      if (!rain_grains(rates, from, until, pixels_before.data(), pixels_more.data())) continue;
-      for (Index pixel = 0, at = kLineCells; pixel < band->pixels; ++pixel) {
-        const Index first = std::max(at, start);
-        at += tile.width(*band, pixel);
-        const Index count = std::min(at, start + box.columns()) - first;
-        std::fill_n(&before[first], count, pixels_before[pixel]);
-        std::fill_n(&more[first], count, pixels_more[pixel]);
-      }
-    }
-    grains += kernel::add_rain(&before[start], &more[start], bed, depth,
-                               box.rows_between(top, band->bottom));
+// For the first row of `cells`, which lie in the tile.
+RainBand set_line_of(const Tile& tile, double from, double until, const Window& cells,
+                     const RainLine& line) {
+  const Index skipped = cells.left - tile.cells.left;
+  const Tile::Band& band =
+      *std::ranges::upper_bound(tile.bands, cells.top, {}, &Tile::Band::bottom);
+  const auto rates = std::span(tile.rates).subspan(band.first_rate, band.pixels);
+  if (band.pixels == tile.cells.columns()) {
+    return {band.bottom, rain_grains(rates.subspan(skipped, cells.columns()), from, until,
+                                     line.before, line.more)};
   }
-  return grains;
+  std::array<std::int32_t, kSide> before;
+  std::array<std::int32_t, kSide> more;
+  if (!rain_grains(rates, from, until, before.data(), more.data())) return {band.bottom};
+  for (Index pixel = 0, end = -skipped; pixel < band.pixels && end < cells.columns(); ++pixel) {
+    const Index first = std::max<Index>(end, 0);
+    end += tile.width(band, pixel);
+    const Index count = std::min(end, cells.columns()) - first;
+    std::fill_n(line.before + first, count, before[pixel]);
+    std::fill_n(line.more + first, count, more[pixel]);
+  }
+  return {band.bottom, true};
 }
 
 // Rows of tiles, each of which is read at once.
@@ -243,18 +233,14 @@ std::vector<Window> RainMap::wet() const {
   return windows;
 }
 
-std::int64_t RainMap::fall(double from, double until, const Plane<const float>& bed,
-                           const Plane<float>& depth, const Window& box) const {
-  const Window cells = box & cells_;
-  std::int64_t grains = 0;
-  for (Index row = cells.top; row < cells.bottom; row += kSide - row % kSide) {
-    for (Index column = cells.left; column < cells.right; column += kSide - column % kSide) {
-      const Tile* const tile = tiles_[tile_at(row, column)].get();
-      if (tile && !(cells & tile->wet).empty())
-        grains += fall_on(*tile, from, until, bed, depth, cells & tile->wet);
-    }
-  }
-  return grains;
+RainBand RainMap::set_line(double from, double until, const Window& cells,
+                           const RainLine& line) const {
+  const Window mapped = cells & cells_;
+  if (mapped.empty() || mapped.top > cells.top) return {mapped.empty() ? cells.bottom : mapped.top};
+  const Tile* const tile = tiles_[tile_at(mapped.top, mapped.left)].get();
+  if (!tile) return {(mapped.top / kSide + 1) * kSide};
+  const Index aside = mapped.left - cells.left;
+  return set_line_of(*tile, from, until, mapped, {line.before + aside, line.more + aside});
 }
 
 void check_rain_grid(const RainGrid& rain, const Window& cells) {

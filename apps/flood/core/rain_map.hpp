@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/problem.hpp"
+#include "core/rain_lines.hpp"
 
 namespace flood {
 
@@ -17,10 +17,8 @@ class RainMap {
   bool covers(const Window& cells) const { return ((cells & rained_on_) | cells_) == cells_; }
   std::vector<Window> wet() const;
 
-  // Adds what falls in `box` between two times, which count from the period's start. Returns how
-  // many grains that is.
-  std::int64_t fall(double from, double until, const Plane<const float>& bed,
-                    const Plane<float>& depth, const Window& box) const;
+  // As Shower::set_line, into a line of zeros. The times count from the period's start.
+  RainBand set_line(double from, double until, const Window& cells, const RainLine& line) const;
 
   struct Tile;
 

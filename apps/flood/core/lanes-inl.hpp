@@ -215,6 +215,7 @@ HWY_INLINE std::uint64_t lane_bits(Mask a) {
 // Only to leave out work that would change no lane.
 HWY_INLINE bool any(bool a) { return a; }
 HWY_INLINE bool any(Mask a) { return !hn::AllFalse(Wide(), a); }
+HWY_INLINE bool every(Mask a) { return hn::AllTrue(Wide(), a); }
 HWY_INLINE bool any(BitLanes a) {
   return !hn::AllTrue(WideBits(), a.values == hn::Zero(WideBits()));
 }

@@ -31,18 +31,22 @@ class MovingRow {
   HWY_INLINE MovingRow(const Coefficients& step, const float* east, RowValues& moved_north)
       : moved_north_(moved_north.data()), carried_(moved_by<Lanes>(step, load(east - 1)).values) {}
 
-  // From the old depths and flows.
-  HWY_INLINE Lanes move(const Coefficients& step, Index at, const auto& lanes, Lanes depth,
-                        Lanes east, Lanes south) {
+  // What is left of the old depths by the old flows.
+  HWY_INLINE Lanes move(const Coefficients& step, Index at, Lanes depth, Lanes east, Lanes south) {
     const Lanes eastward = moved_by(step, east);
     const Lanes southward = moved_by(step, south);
     const Vector rotated = rotate_up(eastward.values);
     const Lanes left = depth_after<Lanes>(depth, with_first_of(carried_, rotated), eastward,
                                           load(moved_north_ + at), southward);
     carried_ = rotated;
-    least_ = min(lanes.keep(left.values), least_);
-    deepest_ = max(depth, deepest_);
     hn::Store(southward.values, Wide(), moved_north_ + at);
+    return left;
+  }
+
+  // Makes that a depth. A film needs no call.
+  HWY_INLINE Lanes check(const auto& lanes, Lanes old_depth, Lanes left) {
+    least_ = min(lanes.keep(left.values), least_);
+    deepest_ = max(old_depth, deepest_);
     return max(left, 0.0F);
   }
 
@@ -62,33 +66,45 @@ class RainingRow {
   HWY_INLINE RainingRow(const RainLine& line, const float* beds) : line_(line), beds_(beds) {}
 
   HWY_INLINE Lanes wet(Index at, const auto& lanes, Lanes depth) {
-    auto added = hn::LoadU(Whole(), line_.more + at);
-    // A wall is dry, and shallow water takes single grains.
-    if (!hn::AllTrue(Wide(), both(depth > 0.0F, depth < 2 * scheme::kGrainScale))) {
-      const Lanes scale = from_bits(bits(max(lanes.keep(depth.values), scheme::kGrainScale)) &
-                                    scheme::kExponentBits);
-      const auto size = hn::ConvertTo(Whole(), (scale * (1 / scheme::kGrainScale)).values);
-      // Only the total's remainder counts, which keeps these sums from wrapping.
-      const auto remainder = hn::AndNot(hn::Neg(size), hn::LoadU(Whole(), line_.before + at));
-      const auto from = remainder + hn::ShiftRight<1>(size);
-      added = hn::IfThenElseZero(hn::RebindMask(Whole(), load(beds_ + at) < all(kWall)),
-                                 ((from + added) & hn::Neg(size)) - (from & hn::Neg(size)));
-    }
-    sum_ += hn::BitCast(Whole(), lanes.keep(hn::BitCast(Wide(), added)));
-    return fma(hn::ConvertTo(Wide(), added), static_cast<float>(scheme::kGrain), depth);
+    constexpr auto kExponentOfSingles =
+        std::bit_cast<std::uint32_t>(scheme::kGrainScale) >> kMantissaBits;
+    const BitLanes shift =
+        (bits(max(depth, scheme::kGrainScale)) >> kMantissaBits) - kExponentOfSingles;
+    const BitLanes size = BitLanes(1U).values << shift.values;
+    const BitLanes from = of(line_.before, at) + (size >> 1);
+    const BitLanes due = ((from + of(line_.more, at)) & (0U - size)) - (from & (0U - size));
+    const BitLanes added = bits(only(load(beds_ + at) < all(kWall), from_bits(due)));
+    count(lanes, added);
+    return with(added, depth);
   }
+
+  // The same in two parts, for wet cells that take single grains.
+  HWY_INLINE Lanes wet_film(Index at, Lanes depth) const { return with(of(line_.more, at), depth); }
+  HWY_INLINE void count_film(Index at, const auto& lanes) { count(lanes, of(line_.more, at)); }
 
   // In the box. It has 32 bits: in the widest, 4 m of rain in one step.
   HWY_INLINE std::int64_t grains() const {
-    return static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(Whole(), sum_)));
+    return hn::GetLane(hn::SumOfLanes(WideBits(), sum_.values));
   }
 
  private:
-  using Whole = hn::RebindToSigned<Wide>;
+  static HWY_INLINE BitLanes of(const std::int32_t* line, Index at) {
+    return hn::BitCast(WideBits(), hn::LoadU(hn::RebindToSigned<Wide>(), line + at));
+  }
+
+  static HWY_INLINE Lanes with(BitLanes grains, Lanes depth) {
+    const Lanes count =
+        hn::ConvertTo(Wide(), hn::BitCast(hn::RebindToSigned<Wide>(), grains.values));
+    return fma(count, static_cast<float>(scheme::kGrain), depth);
+  }
+
+  HWY_INLINE void count(const auto& lanes, BitLanes grains) {
+    sum_ = sum_ + bits(lanes.keep(from_bits(grains).values));
+  }
 
   RainLine line_;
   const float* beds_;
-  hn::Vec<Whole> sum_ = hn::Zero(Whole());
+  BitLanes sum_ = 0U;
 };
 
 }  // namespace flood::kernel::HWY_NAMESPACE

@@ -70,7 +70,7 @@ def quiet_lake(lab):
     """It sloshes by a few centimetres around an island, while a river comes in and it rains."""
     grid = Grid(120, 90, 25)
     rim = np.hypot(grid.x / 1500 - 1, grid.y / 1125 - 1)
-    island = np.exp(-(np.hypot(grid.x - lab.pick(900, 2100), grid.y - 1000) / 150) ** 2)
+    island = np.exp(-((np.hypot(grid.x - lab.pick(900, 2100), grid.y - 1000) / 150) ** 2))
     bed = lab.pick(10, 30) * (rim**4 - 0.8 + island)
     level = lab.pick(0.02, 0.15) * np.cos(grid.x / lab.pick(150, 900))
     inflow = [dict(x=300, y=1125, radius=50, discharge=lab.pick(20, 200))]

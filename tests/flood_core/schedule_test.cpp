@@ -45,7 +45,9 @@ std::map<std::string, std::string> frames_of(const Problem& problem) {
   };
   add_frame();
   const WaterBuffer kept(grid);
-  Clock clock = Clock::from(problem, first_evidence(problem, model.water().depth.part(grid)), {});
+  const auto levels = [&] { return Levels(model.ground().bed, model.water().depth, grid); };
+  Clock clock =
+      Clock::from(problem, first_evidence(problem, model.water().depth.part(grid)), {}, levels());
   while (!clock.finished(problem)) {
     copy(model.water(), kept.water(), grid);
     const auto standing = frames;
@@ -56,7 +58,7 @@ std::map<std::string, std::string> frames_of(const Problem& problem) {
       if (ends_frame(problem, tick)) add_frame();
     } while (!clock.ends_period(problem));
     found.depths.add(model.water().depth, grid, problem.dry_depth);
-    if (problem.time_step || clock.review(problem, found.survey, found.depths)) continue;
+    if (problem.time_step || clock.review(problem, found.survey, found.depths, levels())) continue;
     copy(kept.water(), model.water(), grid);
     frames = standing;
   }

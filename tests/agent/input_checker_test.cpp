@@ -266,6 +266,27 @@ TEST_F(InputChecker, TakesAnotherHostsOwnCopyOnlyIfItIsAlike) {
   EXPECT_THAT([&] { read_on_a_host("other"); }, refuses("has not read yet"));
 }
 
+TEST_F(InputChecker, ServesALateModuleOfTheFirstReleaseBeforeItsCopyIsStored) {
+  for (const std::string release : {"1", "2"}) {
+    fs::create_directory(folder / release);
+    std::ofstream(folder / release / "model.py") << "import late";
+    std::ofstream(folder / release / "late.py") << release;
+  }
+  const fs::path late = folder / "current" / "late.py";
+  fs::create_symlink("1", folder / "current");
+  Machine first{{"sh", folder / "current" / "model.py"}};
+  Machine second{first.command};
+  first.ask(Act::kOpen, first.command[1]);
+  first.tell(second);
+  fs::remove(folder / "current");
+  fs::create_symlink("2", folder / "current");
+  EXPECT_EQ(read_file(first.ask(Act::kOpen, late).other_path), "1");
+  Ledger news = first.checker.take_news();
+  news.at(late).copied = false;
+  second.checker.learn(news);
+  EXPECT_EQ(read_file(second.ask(Act::kOpen, late).other_path), "1");
+}
+
 TEST_F(InputChecker, RefusesAModuleOfTwoReleasesThatIsFirstImportedAfterTheSwitch) {
   for (const std::string release : {"1", "2"}) {
     fs::create_directory(folder / release);

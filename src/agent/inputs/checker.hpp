@@ -84,6 +84,7 @@ class Checker {
     return arguments_.contains(name) || declared_.contains(name);
   }
   bool can_copy(const Record& record) const;
+  bool has_version(const std::string& name, const Record& record);
   std::optional<std::uint64_t> hold(const std::string& name, const std::string& path);
   void note_flag(const std::string& name);
   void excuse(const std::string& argument);

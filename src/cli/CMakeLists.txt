@@ -17,6 +17,7 @@ target_compile_definitions(polder_command PRIVATE POLDER_VERSION="${PROJECT_VERS
 target_link_libraries(polder_command PRIVATE polder_cli)
 
 # Asio 1.22 finds coroutines only under GCC, and the linter is Clang.
+set(POLDER_ASIO_COROUTINES ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1 CACHE INTERNAL "")
 set_source_files_properties(
   remote/transport/porter.cpp remote/transport/slurm_trunk.cpp remote/transport/tunnel.cpp
-  PROPERTIES COMPILE_DEFINITIONS "ASIO_HAS_CO_AWAIT=1;ASIO_HAS_STD_COROUTINE=1")
+  PROPERTIES COMPILE_DEFINITIONS "${POLDER_ASIO_COROUTINES}")

@@ -8,3 +8,4 @@ file(CONFIGURE OUTPUT all_headers.cpp CONTENT "${includes}" @ONLY)
 
 add_library(all_headers OBJECT ${CMAKE_CURRENT_BINARY_DIR}/all_headers.cpp)
 target_link_libraries(all_headers PRIVATE polder_cli polder_fortran polder-mpi)
+target_compile_definitions(all_headers PRIVATE ${POLDER_ASIO_COROUTINES})

@@ -66,6 +66,9 @@ class Slice {
   Box<N> box() const { return core::narrow<N>(raw_.box); }
   Index step() const { return raw_.step; }  // from 0 in each advance()
 
+  // A kernel's boxes move back by so many cells at each step, so the rest of them is in the cache.
+  Index skew() const { return raw_.skew; }
+
   // Some cells, near the corners of a machine's region, are stepped by a neighbour too. This part
   // of the box is where each cell and step comes up once in the whole job, so count and record only
   // here.
@@ -235,6 +238,11 @@ struct Rules {
   // This worker has taken the steps before `first`. It comes between the exchanges of a superstep,
   // which may be long, and is for show_progress(). Kernels may run meanwhile.
   std::function<void(Index first)> passes;
+
+  // With a `reach`, a promise for the whole advance: a cell's next value follows from cells beyond
+  // the stencil's own reach only if it is within that `reach` of a cell for which this is true. It
+  // is asked whether a small block has any such cell, and may read only its constants.
+  std::function<bool(const Slice<N>&)> reads_far;
 };
 
 // A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
@@ -367,6 +375,7 @@ class Stencil {
     raw.undo = rules.undo;
     raw.reviews_at = rules.reviews_at;
     raw.passes = rules.passes;
+    raw.reads_far = untyped(rules.reads_far);
     if (rules.prepare) {
       raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
         std::vector<Box<3>> stirred;

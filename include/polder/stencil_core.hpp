@@ -105,6 +105,7 @@ struct RawSlice {
   Purpose purpose = Purpose::kRead;
   Networks* networks = nullptr;  // null on a worker without cells
   Index steps_ahead = 0;         // of the networks' present
+  Index skew = 0;                // by which a kernel's box moves back at each step, if it does
 
   std::byte* to_change(std::size_t field) const {
     if (before_change != nullptr) (*before_change)(field);
@@ -185,6 +186,7 @@ struct RawRules {
   std::function<void(Index first)> undo;
   std::vector<Index> reviews_at;
   std::function<void(Index first)> passes;
+  std::function<bool(const RawSlice&)> reads_far;
 };
 
 class Stencil {

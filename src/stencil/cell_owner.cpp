@@ -69,6 +69,14 @@ void CellOwner::follow(const Recut& recut, const Teams& teams) {
       planners_.emplace(grid_, teams, worker_.rank(), stride_, recut.cuts, recut.from).itinerary();
 }
 
+void CellOwner::learn_reach(std::span<const Account> accounts) {
+  if (reach_map_.known()) return;
+  ReachMap::Runs runs;
+  for (const Account& account : accounts)
+    runs.insert(runs.end(), account.far_tiles.begin(), account.far_tiles.end());
+  reach_map_.learn(runs);
+}
+
 // Cuts swing back, so a margin saves loading the same constants again and again. But it is not
 // worth laying all cells out anew.
 void CellOwner::hold(const Box3& needed) {
@@ -94,12 +102,12 @@ core::RawSlice CellOwner::own() {
 
 void CellOwner::run(const Stint& stint, void (LegRunner::*work)()) {
   if (!watches_reach_ || stint.rules.has_checked_views) return (LegRunner(*this, stint).*work)();
-  ReachWatch watch(stint.grid, storage_, stint.rules);
+  ReachWatch watch(stint.grid, reach_map_, storage_, stint.rules);
   const Stint watched{stint.step,   watch.rules(),     stint.grid,
                       stint.legs,   stint.prospects,   stint.later_legs,
                       stint.census, stint.opens_steps, stint.creep};
   (LegRunner(*this, watched).*work)();
-  refuse_overreach(worker_, stint.grid, watch.overreach());
+  refuse_overreach(worker_, stint.grid, reach_map_, watch.overreach());
 }
 
 void CellOwner::take(const Stint& stint) { run(stint, &LegRunner::run); }
@@ -122,6 +130,7 @@ void CellOwner::hand_over(const Stint& stint, const Teams& before, const Teams& 
   const Move own = *std::ranges::find(moves, worker_.rank(), &Move::rank);
   POLDER_ASSERT(stint.legs.size() == 1 && own.box == box());
   drop_planners();
+  reach_map_.forget();  // which new captains lack
   itinerary_ = itinerary_among(grid_, stride_, own, moves);
   take(stint);
   join(after);
@@ -143,7 +152,7 @@ void CellOwner::load(Planners::State plans, Bytes cells, Bytes networks) {
   forget_rest();
   const Manifest whole{{}, box(), box()};
   unpack(storage_, 0, {&whole, 1}, cut_into_forms(storage_, whole, cells), threads_);
-  networks_.unpack({grid_, 0, box(), box()}, networks);
+  networks_.unpack({{grid_, 0}, box(), box()}, networks);
 }
 
 std::uint64_t CellOwner::digest_of_sample(std::uint64_t seed) const {

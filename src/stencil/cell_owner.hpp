@@ -56,6 +56,10 @@ class CellOwner {
   // Undoes all steps beyond the last stint, which ended with that step.
   void turn_back(const core::RawRules& rules, Index end);
 
+  // All captains must know the same map of the reach in a leg. The first census brings it.
+  ReachMap& reach_map() { return reach_map_; }
+  void learn_reach(std::span<const Account> accounts);
+
   // After a turn back. The next leg jumps to those cuts.
   void follow(const Recut& recut, const Teams& teams);
   // The present leg is then the last, unless it follows a re-cut.
@@ -68,7 +72,7 @@ class CellOwner {
   std::optional<Planners::State> plans() const;
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> pack_cells(Packer& packer);
-  std::string pack_networks() { return networks_.pack({grid_, 0, box(), box()}); }
+  std::string pack_networks() { return networks_.pack({{grid_, 0}, box(), box()}); }
   void load(Planners::State plans, core::Bytes cells, core::Bytes networks);
   std::uint64_t digest_of_sample(std::uint64_t seed) const;
 
@@ -90,11 +94,12 @@ class CellOwner {
   Networks networks_;
   FieldStorage storage_;
   RestMap rest_map_;
+  ReachMap reach_map_{grid_};
   std::deque<Pyramid> pyramids_;  // of the legs that are prepared, from the present one
   BoundaryCopy boundary_copy_{storage_};
   Packer packer_;
   Tally tally_;
-  Setting setting_{storage_, boundary_copy_, tally_, grid_};
+  Setting setting_{storage_, boundary_copy_, tally_, reach_map_, grid_};
   SweepGraph sweeps_{setting_, rest_map_, threads_};
   bool watches_reach_ = is_set(kCheckReachVariable);
 };

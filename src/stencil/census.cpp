@@ -50,7 +50,7 @@ std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
   std::vector<Box3> from;
   std::vector<Load> loads;
   std::vector<double> works;
-  for (const auto& [report, next] : accounts) {
+  for (const auto& [report, next, far_tiles] : accounts) {
     const std::vector<Load> own = loads_of(grid, reports.emplace_back(report));
     loads.insert(loads.end(), own.begin(), own.end());
     works.push_back(work_of(own));

@@ -6,14 +6,16 @@
 #include <optional>
 
 #include "stencil/load_report.hpp"
+#include "stencil/reach_map.hpp"
 
 namespace polder::stencil {
 
 // What a team gives to a census.
 struct Account {
   LoadReport report;
-  Box3 next;  // with which it begins the next leg
-  POLDER_FIELDS(report, next.begin.at, next.end.at)
+  Box3 next;                   // with which it begins the next leg
+  ReachMap::Runs far_tiles{};  // in its box, while that map is not known
+  POLDER_FIELDS(report, next.begin.at, next.end.at, far_tiles)
 };
 
 struct Recut {

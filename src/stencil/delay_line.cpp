@@ -38,9 +38,12 @@ Point3 DelayLine::place_at(Index age) const {
 }
 
 std::vector<Index> DelayLine::births_in(const Passage& passage) const {
-  const auto& [grid, steps, box, next, steps_ahead] = passage;
-  if (overlap(path_, overlap(box, grid.origin_of(next, steps))).empty()) return {};
-  const Frustum pyramid = Zones(grid, steps).pyramid(box);
+  const auto& [zones, box, next, steps_ahead] = passage;
+  if (overlap(path_, box).empty() || overlap(path_, overlap(box, zones.origin_of(next))).empty())
+    return {};
+  const Index steps = zones.steps();
+  const Frustum pyramid = zones.pyramid(box);
+  const Frustum cone = zones.cone(next);
   const Index earshot = source_ == target_ ? 1 : 0;  // a node is read by all cells in reach
   std::vector<Index> births;
   for (Index birth = 1 - delay_; birth <= steps; ++birth) {
@@ -50,7 +53,7 @@ std::vector<Index> DelayLine::births_in(const Passage& passage) const {
     const bool is_needed =
         steps_after_hearing < 0
             ? next.contains(place_at(steps - birth))
-            : grid.origin_of(next, steps_after_hearing + earshot).contains(target_);
+            : cone.at(steps - 1 - steps_after_hearing - earshot).contains(target_);
     if (is_had && is_needed) births.push_back(steps_ahead + birth);
   }
   return births;

@@ -11,10 +11,9 @@
 
 namespace polder::stencil {
 
-// In a leg of so many steps, from the team that begins with `box` to the one that ends with `next`.
+// In a leg, from the team that begins with `box` to the one that ends with `next`.
 struct Passage {
-  Grid grid;  // with the reach of the rules
-  Index steps = 0;
+  Zones zones;
   Box3 box;
   Box3 next;
   Index steps_ahead = 0;  // of the present, at its start

@@ -13,30 +13,28 @@ Exchange::Exchange(const Zones& zones, Index steps_ahead, const Itinerary& itine
                    Networks& networks)
     : networks_(networks), boxes_{itinerary.own.box}, to_itself_{itinerary.own.rank, {Bytes{}}} {
   const Grid& grid = zones.grid();
-  const Index steps = zones.steps();
   const Move& own = itinerary.own;
   std::vector<Move> moves = itinerary.partners;
   moves.insert(std::ranges::lower_bound(moves, own.rank, {}, &Move::rank), own);
   for (const Move& other : moves) {
     const auto shifts_of_sender = [&](const Move& from, const Move& to) {
-      std::vector<Point3> shifts = grid.shifts_onto(from.box, grid.origin_of(to.next, steps));
+      std::vector<Point3> shifts = grid.shifts_onto(from.box, zones.origin_of(to.next));
       if (from.rank == to.rank) std::erase(shifts, Point3{});
       return shifts;
     };
     for (const Point3& shift : shifts_of_sender(own, other)) {
-      out_.add(other.rank,
-               {grid, steps, own.box, shifted(other.next, minus({}, shift)), steps_ahead});
+      out_.add(other.rank, {zones, own.box, shifted(other.next, minus({}, shift)), steps_ahead});
     }
     for (const Point3& shift : shifts_of_sender(other, own)) {
       in_.add(other.rank,
-              {grid, steps, boxes_.emplace_back(shifted(other.box, shift)), own.next, steps_ahead});
+              {zones, boxes_.emplace_back(shifted(other.box, shift)), own.next, steps_ahead});
     }
   }
 }
 
 void Exchange::Dealings::add(int rank, const Passage& passage) {
   ranks.push_back(rank);
-  manifests.push_back(Zones(passage.grid, passage.steps).manifest(passage.box, passage.next));
+  manifests.push_back(passage.zones.manifest(passage.box, passage.next));
   passages.push_back(passage);
 }
 

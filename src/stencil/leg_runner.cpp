@@ -51,8 +51,11 @@ LegRunner::~LegRunner() {
 }
 
 void LegRunner::get_ready() {
-  owner_.hold(owner_.box());
+  const bool is_mapped = maps_reach(stint_.grid, stint_.rules);
+  owner_.hold(stint_.grid.origin_of(owner_.box(), is_mapped ? 1 : 0));
   owner_.load_constants();
+  if (is_mapped && !has_peers() && !owner_.reach_map_.known())
+    owner_.reach_map_.learn(account({}).far_tiles);
   if (stint_.rules.rests) {
     owner_.rest_map_.recall(stint_.rules, owner_.box(), owner_.setting_.present);
     unrest_ = owner_.rest_map_.at(owner_.setting_.present).unrest_in(owner_.box());
@@ -60,6 +63,18 @@ void LegRunner::get_ready() {
     owner_.rest_map_.forget();
   }
   timeline::note("got_ready");
+}
+
+Account LegRunner::account(const Box3& next) const {
+  Account account{report_, next};
+  if (maps_reach(stint_.grid, stint_.rules) && !owner_.reach_map_.known())
+    account.far_tiles = owner_.reach_map_.survey(owner_.storage_.slice(owner_.box()), stint_.rules);
+  return account;
+}
+
+Grain LegRunner::grain() const {
+  const Grid grid = owner_.reach_map_.grid_for(stint_.grid, owner_.box());
+  return grain_for(grid, owner_.box(), threads_.count(), unrest_);
 }
 
 void LegRunner::run() {
@@ -82,7 +97,7 @@ void LegRunner::wait_for_review() {
     get_ready();
     report_work(moving_cells());
     report_pace();
-    stint_.census->give(stint_.step, Account{report_, owner_.box()});
+    stint_.census->give(stint_.step, account(owner_.box()));
   }
   owner_.worker_.begin_swap(stint_.step, {}, {});
   start_threads();
@@ -148,7 +163,7 @@ void LegRunner::prepare_from(std::size_t pyramid) {
 void LegRunner::take_leg(std::size_t number) {
   const std::span prospects = stint_.prospects.subspan(number);
   const Move own = owner_.itinerary_.own;
-  const Zones zones(stint_.grid, leg().steps);
+  const Zones zones(stint_.grid, leg().steps, &owner_.reach_map_);
   Exchange exchange(zones, steps_ahead(), owner_.itinerary_, owner_.networks_);
   std::optional<Planners::Post> post;
   if (steps_ahead() == 0) {
@@ -161,7 +176,8 @@ void LegRunner::take_leg(std::size_t number) {
   }
 
   const auto [rim, core] = zones.rim_and_core(own.box, own.next);
-  const Box3 done = std::exchange(pyramids_.front().base, own.box);
+  pyramids_.front().base = own.box;
+  const Frustum done = std::exchange(pyramids_.front().shape, zones.pyramid(own.box));
   start_threads();
   add(0, Part::kRim, rim, done);
   if (has_peers() && !works_alone_) add(0, Part::kCore, core, done);
@@ -169,11 +185,11 @@ void LegRunner::take_leg(std::size_t number) {
   if (!post) post = write_post(prospects);
   note_leg();
   if (stint_.census != nullptr && number + 1 == stint_.legs.size())
-    stint_.census->give(stint_.step, Account{report_, own.next});
+    stint_.census->give(stint_.step, account(own.next));
   send(zones, exchange, *post);
   if (!has_peers() || works_alone_) add(0, Part::kCore, core, done);
 
-  hold_next_box();
+  hold_next_box(zones);
   start_running_ahead(own.next);
   receive(exchange, owner_.worker_.end_swap(stint_.step));
   running_ahead_.reset();
@@ -205,9 +221,9 @@ void LegRunner::check_reach(const FirstActiveSteps& moving) {
   const std::vector<Box3> flat = difference({&owner_.box(), 1}, {&pyramids_.front().base, 1});
   if (leg().steps == 0 || stint_.rules.has_checked_views || flat.empty()) return;
   refuse_overreach(
-      owner_.worker_, stint_.grid,
-      find_overreach(stint_.grid, owner_.storage_, std::ranges::max(flat, {}, &Box3::size), moving,
-                     stint_.rules, leg().first));
+      owner_.worker_, stint_.grid, owner_.reach_map_,
+      find_overreach(stint_.grid, owner_.reach_map_, owner_.storage_,
+                     std::ranges::max(flat, {}, &Box3::size), moving, stint_.rules, leg().first));
 }
 
 // Where cells rest follows from when they were looked at, which a replay does not repeat. A box
@@ -257,12 +273,14 @@ void LegRunner::send(const Zones& zones, Exchange& exchange, const Planners::Pos
 }
 
 // The ground between two boxes that are far apart is not held, so the first must be done with.
-void LegRunner::hold_next_box() {
+void LegRunner::hold_next_box(const Zones& zones) {
   const Move& own = owner_.itinerary_.own;
   const bool is_near = stint_.grid.around(own.box, owner_.stride_).covers(own.next);
   if (works_alone_ || !is_near) wait_for(owner_.sweeps_.sweeps_before(leg().end()));
+  // Beyond a gentle side the kernel may still look as far as ever.
+  const Index looks = maps_reach(stint_.grid, stint_.rules) ? 1 : 0;
   const Box3 needed =
-      hull(stint_.grid.origin_of(own.next, leg().steps), is_near ? own.box : Box3{});
+      stint_.grid.origin_of(hull(zones.origin_of(own.next), is_near ? own.box : Box3{}), looks);
   if (!owner_.storage_.cells().covers(needed)) {
     threads_.pause();
     owner_.hold(needed);
@@ -325,13 +343,10 @@ void LegRunner::finish_before(Index step) {
   before_lap_ = effort_;
 }
 
-void LegRunner::add(std::size_t pyramid, Part part, Zone zone, const Box3& old_base) {
+void LegRunner::add(std::size_t pyramid, Part part, Zone zone, const Frustum& done) {
   constexpr Task::Priority kParts = 3;
   const Leg& leg = pyramids_[pyramid].leg;
-  if (!old_base.empty()) {
-    POLDER_ASSERT(pyramids_[pyramid].base.covers(old_base));
-    zone.without.insert(zone.without.begin(), Zones(stint_.grid, leg.steps).pyramid(old_base));
-  }
+  if (!done.first.empty()) zone.without.insert(zone.without.begin(), done);
   owner_.sweeps_.add(leg, zone, leg.first * kParts + static_cast<Task::Priority>(part));
 }
 
@@ -354,12 +369,12 @@ void LegRunner::start_running_ahead(const Box3& next) {
 }
 
 bool LegRunner::grow_a_pyramid(const Box3& next) {
-  const std::optional<Growth> growth = next_growth(stint_.grid, pyramids_, next, stint_.creep);
+  const std::optional<Growth> growth =
+      next_growth(stint_.grid, owner_.reach_map_, pyramids_, next, stint_.creep);
   if (!growth) return false;
-  const auto& [at, base] = *growth;
-  const Box3 old = std::exchange(pyramids_[at].base, base);
-  add(at, Part::kCore,
-      {{Zones(stint_.grid, pyramids_[at].leg.steps).pyramid(base), {base}}, {}, base}, old);
+  const auto& [at, base, shape] = *growth;
+  pyramids_[at].base = base;
+  add(at, Part::kCore, {{shape, {base}}, {}, base}, std::exchange(pyramids_[at].shape, shape));
   return true;
 }
 

@@ -36,19 +36,20 @@ class LegRunner {
   void report_pace();
   Planners::Post write_post(std::span<const Prospect> prospects);
   void send(const Zones& zones, Exchange& exchange, const Planners::Post& post);
-  void hold_next_box();
+  void hold_next_box(const Zones& zones);
   void receive(const Exchange& exchange, std::vector<core::Packet> packets);
   void end_leg();
   void finish_before(Index step);
 
-  // Gives the threads what is new of a zone, once its pyramid has that wider base.
-  void add(std::size_t pyramid, Part part, Zone zone, const Box3& old_base = {});
+  // Gives the threads what is new of a zone, beside the shape that its pyramid had before.
+  void add(std::size_t pyramid, Part part, Zone zone, const Frustum& done = {});
   void start_threads();
   void wait_for(std::span<Task* const> sweeps);
   void start_running_ahead(const Box3& next);
   bool grow_a_pyramid(const Box3& next);
 
-  Grain grain() const { return grain_for(stint_.grid, owner_.box(), threads_.count(), unrest_); }
+  Grain grain() const;
+  Account account(const Box3& next) const;
   const Leg& leg() const { return pyramids_.front().leg; }
   Index steps_ahead() const { return leg().first - owner_.setting_.present; }
   bool has_peers() const { return !owner_.planners_ || owner_.planners_->has_peers(); }

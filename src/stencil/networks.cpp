@@ -182,7 +182,7 @@ std::vector<core::InTransit> Networks::in_transit(const core::RawSlice& slice,
   std::vector<core::InTransit> found;
   for (std::size_t link = 0; link < specs_[network].links.size(); ++link) {
     DelayLine& line = lines_[wirings_[network].first_link + link];
-    for (const Index birth : line.births_in({grid_, 0, slice.box, slice.box})) {
+    for (const Index birth : line.births_in({{grid_, 0}, slice.box, slice.box})) {
       require_values();
       found.push_back({link, -birth, line.born(birth)});
     }

@@ -68,7 +68,8 @@ std::optional<Point3> search_all(const Grid& grid, const FieldStorage& storage,
 
 }  // namespace
 
-std::optional<Point3> find_overreach(const Grid& grid, const FieldStorage& storage, const Box3& box,
+std::optional<Point3> find_overreach(const Grid& grid, const ReachMap& map,
+                                     const FieldStorage& storage, const Box3& box,
                                      const FirstActiveSteps& first_steps,
                                      const core::RawRules& rules, Index step) {
   std::minstd_rand random(step + 1);
@@ -80,26 +81,36 @@ std::optional<Point3> find_overreach(const Grid& grid, const FieldStorage& stora
     core::RawSlice cell = storage.slice(box_of(at));
     if (!box.covers(grid.origin_of(cell.box, 1)) || !first_steps.any_moves(cell.box, 0)) continue;
     cell.step = step;
-    if (Probe(grid, storage, cell, ScratchCells::kUsualMargin).overreaches(cell.box, rules))
+    const Grid local = map.grid_for(grid, cell.box);
+    if (Probe(local, storage, cell, ScratchCells::kUsualMargin).overreaches(cell.box, rules))
       return at;
     ++trials;
   }
   return std::nullopt;
 }
 
-void refuse_overreach(core::Worker& worker, const Grid& grid, const std::optional<Point3>& cell) {
+void refuse_overreach(core::Worker& worker, const Grid& grid, const ReachMap& map,
+                      const std::optional<Point3>& cell) {
   if (!cell) return;
+  if (const Index reach = map.grid_for(grid, box_of(*cell)).reach; reach < grid.reach) {
+    worker.fail(
+        fmt::format("the kernel's result for cell {} depends on cells beyond the stencil's reach "
+                    "of {}, but `reads_far` is false for all around it",
+                    describe(*cell, 3 - grid.first_axis), reach));
+  }
   worker.fail(
       fmt::format("the kernel's result for cell {} depends on cells beyond the stencil's reach of "
                   "{}. Declare a greater reach",
                   describe(*cell, 3 - grid.first_axis), grid.reach));
 }
 
-ReachWatch::ReachWatch(const Grid& grid, const FieldStorage& storage, const core::RawRules& rules)
+ReachWatch::ReachWatch(const Grid& grid, const ReachMap& map, const FieldStorage& storage,
+                       const core::RawRules& rules)
     : watched_(rules) {
   watched_.kernel = [&](const core::RawSlice& cells) {
+    const Grid local = map.grid_for(grid, cells.box);
     if (const auto cell =
-            cells.box.empty() ? std::nullopt : search_all(grid, storage, cells, rules)) {
+            cells.box.empty() ? std::nullopt : search_all(local, storage, cells, rules)) {
       const std::scoped_lock lock(mutex_);
       if (!overreach_) overreach_ = cell;
     }

@@ -14,6 +14,7 @@
 
 #include "stencil/schedule.hpp"
 #include "stencil/threads.hpp"
+#include "stencil/zones.hpp"
 
 namespace polder::stencil {
 
@@ -23,17 +24,20 @@ struct Pyramid {
   Box3 prepared;  // the cells, by the rules
   std::vector<Box3> stirred;
   Box3 base;
+  Frustum shape;  // on that
 };
 
 struct Growth {
   std::size_t pyramid = 0;
   Box3 base;  // which covers the old one
+  Frustum shape;
 };
 
 // The next small piece of work, from the earliest leg that has any. The first pyramid is the
 // present leg's, and is whole. That leg ends with the box `next`.
-std::optional<Growth> next_growth(const Grid& grid, const std::deque<Pyramid>& pyramids,
-                                  const Box3& next, Index creep);
+std::optional<Growth> next_growth(const Grid& grid, const ReachMap& map,
+                                  const std::deque<Pyramid>& pyramids, const Box3& next,
+                                  Index creep);
 
 // While it lives, a thread that has nothing else to do calls `find_work`, until that returns false.
 class IdleWork : private Task {

@@ -97,8 +97,11 @@ std::optional<AdvanceCall> call_in(std::string_view site) {
 }
 
 // It starts with two sizes of 0. Releases up to 0.3.0 wrote none, and those up to 40150740 one.
+// A third stands before a map of the reach.
 std::string encode_header(const SavedHeader& header) {
-  return std::string(2 * sizeof(std::uint32_t), '\0') + as_part(header);
+  const std::string zero(sizeof(std::uint32_t), '\0');
+  return zero + zero + (header.far_tiles ? zero + as_part(*header.far_tiles) : "") +
+         as_part(header);
 }
 
 SavedHeader take_header(Bytes& saved, const Reader& reader) {
@@ -108,7 +111,12 @@ SavedHeader take_header(Bytes& saved, const Reader& reader) {
     return is_zero;
   };
   if (!takes_zero()) return migration::take_header_of_0_3(saved, reader);
-  return takes_zero() ? take_part<SavedHeader>(saved) : migration::take_header_of_0_4(saved);
+  if (!takes_zero()) return migration::take_header_of_0_4(saved);
+  std::optional<ReachMap::Runs> far_tiles;
+  if (takes_zero()) far_tiles = take_part<ReachMap::Runs>(saved);
+  auto header = take_part<SavedHeader>(saved);
+  header.far_tiles = std::move(far_tiles);
+  return header;
 }
 
 }  // namespace polder::stencil

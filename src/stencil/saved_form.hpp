@@ -56,6 +56,7 @@ struct SavedHeader {
   std::string networks;         // their values in this worker's box
   bool lacks_planners = false;  // so the plans have only the present leg's itinerary
   CensusCalendar calendar;
+  std::optional<ReachMap::Runs> far_tiles{};  // in a part of its own
   POLDER_FIELDS(holders, regrouping, plans, has_schedule_of_0_3, networks, lacks_planners, calendar)
 };
 

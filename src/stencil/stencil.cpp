@@ -219,6 +219,7 @@ class Stencil : public core::Stencil,
     may_be_ahead_ = may_run_on(rules) || rules.review;
     const std::byte advanced = (history & ~kWasEnded) | kHasAdvanced;
     const Grid grid = grid_.with_reach(call.reach);
+    const Index reach_of_cuts = maps_reach(grid_, rules) ? grid_.reach : call.reach;
     const auto wider_rules =
         grid.is_periodic() ? std::optional(for_images(grid, rules)) : std::nullopt;
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
@@ -231,8 +232,9 @@ class Stencil : public core::Stencil,
       if (owner() && at.number == 0) owner()->begin_advance(rules);
       const std::vector<Leg> legs = course.legs_of(at.number);
       worker_.run_once([&] {
+        if (owner() && at.number == 0) owner()->reach_map().forget();
         const Outlook outlook =
-            outlook_from(planned, course, at.number, call.reach, rules, calendar_);
+            outlook_from(planned, course, at.number, reach_of_cuts, rules, calendar_);
         const CellOwner::Stint stint{at.step,
                                      wider_rules ? *wider_rules : rules,
                                      grid,
@@ -241,7 +243,7 @@ class Stencil : public core::Stencil,
                                      outlook.later_legs,
                                      outlook.ends_with_census ? census() : nullptr,
                                      !is_review && legs.back().end() == 0 && call.steps > 0,
-                                     planned.creep(call.reach)};
+                                     planned.creep(reach_of_cuts)};
         if (!is_review) return take(at, stint);
         if (!review(at, stint))
           worker_.set_state(at.step, history_, core::bytes_of(advanced | kWasEnded), false);
@@ -292,6 +294,7 @@ class Stencil : public core::Stencil,
                        lacks_planners_,
                        calendar_};
     if (header.plans) header.networks = owner_->pack_networks();
+    if (header.plans) header.far_tiles = owner_->reach_map().known();
     auto parts = header.plans ? owner_->pack_cells(packer_) : std::vector<Bytes>{};
     saved_header_ = encode_header(header);
     parts.insert(parts.begin(), bytes_in(saved_header_));
@@ -315,6 +318,9 @@ class Stencil : public core::Stencil,
       if (holders_ != teams_.pattern()) former_teams_ = teams_.in_pattern(holders_);
     }
     if (header.plans) owner()->load(std::move(*header.plans), saved, bytes_in(header.networks));
+    if (!owner_) return;
+    owner_->reach_map().forget();
+    if (header.far_tiles && !is_regrouping()) owner_->reach_map().learn(*header.far_tiles);
   }
 
   std::uint64_t digest_of_sample(std::uint64_t seed) const override {
@@ -360,7 +366,7 @@ class Stencil : public core::Stencil,
 
   AdvanceCall call_for(Index steps, const core::RawRules& rules, std::byte history) const {
     const bool is_of_0_4 = (history & kIsAfter04) == std::byte{};
-    const bool has_cost = rules.cost && !is_of_0_4;
+    const bool has_cost = (rules.cost || rules.reads_far) && !is_of_0_4;
     Opening opening = has_cost ? Opening::kByWork : Opening::kNone;
     if ((history & kHasAdvanced) == std::byte{})
       opening = rules.rests || has_cost ? Opening::kByWorkAndSpeed : Opening::kBySpeed;
@@ -529,6 +535,7 @@ class Stencil : public core::Stencil,
   void follow(std::span<const Account> accounts, const CellOwner::Stint& stint, Need need) {
     calendar_.count_census();
     if (!owner()) return;
+    if (maps_reach(grid_, stint.rules)) owner()->learn_reach(accounts);
     const std::optional<Recut> recut = recut_by(grid_, holders(), accounts, need);
     timeline::note("census {}", recut.has_value());
     if (!recut) return;

@@ -54,8 +54,7 @@ void Sweep::cut_into_tiles() {
   Box3 covered;  // by the tiles, at the first step
   for (Index step = 0; step < stage_.steps; ++step) {
     const Box3 outline = intersection(piece_.shape.at(step), zone_.outline_at(step));
-    covered =
-        hull(covered, shifted(intersection(outline, piece_.hull), setting_.grid.travel(step)));
+    covered = hull(covered, shifted(intersection(outline, piece_.hull), grid_.travel(step)));
   }
   Index cell_bytes = 0;
   for (const core::FieldSpec& field : setting_.storage.fields()) {
@@ -71,14 +70,14 @@ void Sweep::cut_into_tiles() {
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
                      std::max(piece_.hull.extent(2), kShortestRow);
   tiles_in_plane_ = cut(1, is_solid ? static_cast<Index>(std::sqrt(rows / kPlanesForEachRow))
-                                    : std::max(rows, kLeastReachesInTile * setting_.grid.reach));
+                                    : std::max(rows, kLeastReachesInTile * grid_.reach));
   tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 
 void Sweep::step_tile(Index number) {
   const Box3 tile = shifted(first_tile_, {number / tiles_in_plane_ * first_tile_.extent(0),
                                           number % tiles_in_plane_ * first_tile_.extent(1), 0});
-  const auto cells_at = [&](Index step) { return shifted(tile, setting_.grid.travel(-step)); };
+  const auto cells_at = [&](Index step) { return shifted(tile, grid_.travel(-step)); };
   if (is_idle(intersection(hull(tile, cells_at(stage_.steps - 1)), piece_.hull))) return;
   for (Index step = 0; step < stage_.steps; ++step) {
     zone_.for_each_part(intersection(cells_at(step), piece_.shape.at(step)), step,
@@ -105,6 +104,7 @@ void Sweep::step_box(const Box3& box, Index step) {
   for (const Box3& part : parts) {
     core::RawSlice slice = slice_of(part, step);
     slice.purpose = core::RawSlice::Purpose::kStep;
+    slice.skew = grid_.reach;
     setting_.storage.networks().carry_on(slice);
     setting_.rules->kernel(slice);
     useful_cells_ += slice.owned.size();

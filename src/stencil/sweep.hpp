@@ -23,6 +23,7 @@ struct Setting {
   const FieldStorage& storage;
   BoundaryCopy& boundary_copy;
   Tally& tally;
+  const ReachMap& reach_map;
   Grid grid;  // with the reach of the rules
   const core::RawRules* rules = nullptr;
   Index present = 0;                 // the storage's step
@@ -50,6 +51,7 @@ class Sweep : public Task {
         stage_(stage),
         zone_(zone),
         piece_(piece),
+        grid_(setting.reach_map.grid_for(setting.grid, piece.hull)),
         moving_(setting.grid) {}
 
  private:
@@ -67,6 +69,7 @@ class Sweep : public Task {
   const Stage& stage_;
   const Zone& zone_;
   Piece piece_;
+  Grid grid_;  // with the reach that the piece needs
   FirstActiveSteps moving_;
   std::optional<FirstActiveSteps> changed_;  // if any cells rest
   Box3 first_tile_;                          // at the first step

@@ -30,12 +30,14 @@ void SweepGraph::open(const Leg& leg, const Grain& grain) {
 
 void SweepGraph::add(const Leg& leg, const Zone& zone, Task::Priority priority) {
   std::vector<Task*> added;
+  const Box3 outline = hull(zone.within[0].first, zone.within[0].at(leg.steps));
+  const Grid grid = setting_.reach_map.grid_for(setting_.grid, outline);
   for (auto at = stages_.lower_bound(leg.first); at != stages_.lower_bound(leg.end()); ++at) {
     PlannedStage& planned = at->second;
     const Zone& part = planned.zones.emplace_back(zone.after(at->first - leg.first));
     added.clear();
     for (const Piece& piece :
-         cut_into_pieces(setting_.grid, part, planned.stage.steps, planned.piece_size)) {
+         cut_into_pieces(grid, part, planned.stage.steps, planned.piece_size)) {
       Sweep& sweep = planned.sweeps.emplace_back(priority, setting_, planned.stage, part, piece);
       const auto follow = [&](Sweep& other) { sweep.follow(other); };
       planned.for_each_near(piece.hull, follow);

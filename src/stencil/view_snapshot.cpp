@@ -105,7 +105,7 @@ ViewSnapshot::ViewSnapshot(const Grid& grid, std::span<const core::FieldSpec> fi
     description = description.subspan(bytes_of(field));
   }
   nodes.hold(window_);
-  nodes.unpack({grid, 0, cells_.box, cells_.box}, bytes_in(appendix_.networks));
+  nodes.unpack({{grid, 0}, cells_.box, cells_.box}, bytes_in(appendix_.networks));
 }
 
 core::RawSlice ViewSnapshot::slice() {

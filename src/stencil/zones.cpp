@@ -6,7 +6,7 @@ namespace {
 // Near a corner the higher stairs are needed for a shorter way. Short flights send fewer cells in
 // vain, and long ones give longer runs to copy.
 constexpr Index kFlights = 5;
-constexpr Index kShortestFlight = 8;
+constexpr Index kShortestFlight = 8;  // in cells
 
 Point3 negated(const Point3& point) { return minus({}, point); }
 
@@ -32,40 +32,69 @@ Zone Zone::after(Index steps) const {
   return later;
 }
 
-Zones::Zones(const Grid& grid, Index steps)
-    : grid_(grid),
-      steps_(steps),
-      flight_(std::max(kShortestFlight, ceiling_of(steps + 1, kFlights))) {
-  flight_ = std::min(flight_, steps + 1);
+Zones::Zones(const Grid& grid, Index steps, const ReachMap* map)
+    : grid_(grid), steps_(steps), map_(map) {}
+
+// A side is gentle if nothing reads far wherever it comes to in a pyramid, or in a cone.
+Box3 Zones::slopes_of(const Box3& box) const {
+  Box3 slopes{grid_.travel(1), negated(grid_.travel(1))};
+  if (map_ == nullptr || !map_->known()) return slopes;
+  const Index gentle = map_->grid_for(grid_, {}).reach;
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    const auto slope_at = [&](Index side) {
+      Box3 band = grid_.origin_of(box, steps_);
+      band.begin[axis] = side - (steps_ + 1) * gentle;
+      band.end[axis] = side + (steps_ + 1) * gentle;
+      return map_->grid_for(grid_, band).reach;
+    };
+    slopes.begin[axis] = slope_at(box.begin[axis]);
+    slopes.end[axis] = -slope_at(box.end[axis]);
+  }
+  return slopes;
+}
+
+Index Zones::flight_of(const Box3& box) const {
+  const Box3 slopes = slopes_of(box);
+  const Index steepest =
+      std::max(std::ranges::max(slopes.begin.at), -std::ranges::min(slopes.end.at));
+  return std::min(steps_ + 1, std::max(ceiling_of(kShortestFlight, steepest),
+                                       ceiling_of(steps_ + 1, kFlights)));
 }
 
 // It does not shrink at the grid's edge.
 Frustum Zones::pyramid(const Box3& box) const {
-  Frustum pyramid{box};
+  Frustum pyramid{box, slopes_of(box)};
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    if (box.begin[axis] > grid_.limits().begin[axis]) pyramid.drift.begin[axis] = grid_.reach;
-    if (box.end[axis] < grid_.limits().end[axis]) pyramid.drift.end[axis] = -grid_.reach;
+    if (box.begin[axis] <= grid_.limits().begin[axis]) pyramid.drift.begin[axis] = 0;
+    if (box.end[axis] >= grid_.limits().end[axis]) pyramid.drift.end[axis] = 0;
   }
   pyramid.first = pyramid.at(1);
   return pyramid;
 }
 
-// The edge of the pyramid's top is its last stair.
-Box3 Zones::above_stairs(const Box3& box) const {
-  return steps_ == 0 ? box : overlap(box, pyramid(box).at(steps_));
+Frustum Zones::cone(const Box3& next) const {
+  if (next.empty()) return {};
+  Frustum cone{next, slopes_of(next)};
+  cone.first = cone.at(1 - steps_);
+  return cone;
 }
 
 std::vector<Box3> Zones::lowest_stair(const Box3& box) const {
   return around(box, overlap(box, pyramid(box).first));
 }
 
+// The edge of the pyramid's top is its last stair.
 Manifest Zones::manifest(const Box3& box, const Box3& next) const {
-  if (overlap(box, grid_.origin_of(next, steps_)).empty()) return {};
-  Manifest manifest{{}, overlap(above_stairs(box), next), overlap(box, next)};
-  const auto from_stair = [&](Index stair) { return overlap(box, pyramid(box).at(stair - 1)); };
-  for (Index stair = 0; steps_ > 0 && stair <= steps_; stair += flight_) {
-    const Box3 needed = grid_.origin_of(next, std::min(steps_, steps_ - stair + 1));
-    const Box3 higher = from_stair(std::min(stair + flight_, steps_ + 1));
+  if (overlap(box, origin_of(next)).empty()) return {};
+  const Frustum given = pyramid(box);
+  const Frustum wanted = cone(next);
+  const auto from_stair = [&](Index stair) { return overlap(box, given.at(stair - 1)); };
+  Manifest manifest{
+      {}, overlap(steps_ == 0 ? box : from_stair(steps_ + 1), next), overlap(box, next)};
+  const Index flight = flight_of(box);
+  for (Index stair = 0; steps_ > 0 && stair <= steps_; stair += flight) {
+    const Box3 needed = wanted.at(std::max<Index>(stair - 2, -1));
+    const Box3 higher = from_stair(std::min(stair + flight, steps_ + 1));
     std::ranges::copy(around(overlap(from_stair(stair), needed), higher),
                       std::back_inserter(manifest.staircase));
   }
@@ -77,7 +106,7 @@ Manifest Zones::manifest(const Box3& box, const Box3& next) const {
 std::array<Zone, 2> Zones::rim_and_core(const Box3& box, const Box3& next) const {
   const Box3 reached = grid_.origin_of(box, steps_);
   const Box3 open = grown(box, grid_.travel(steps_), grid_.travel(steps_));
-  const Point3 margin = grid_.travel(flight_);
+  const Point3 margin = grid_.travel(flight_of(box));
   Box3 mouth = open;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     if (next.begin[axis] > reached.begin[axis]) mouth.begin[axis] = next.begin[axis] + margin[axis];
@@ -90,9 +119,7 @@ std::array<Zone, 2> Zones::rim_and_core(const Box3& box, const Box3& next) const
 }
 
 Zone Zones::gaps(std::span<const Box3> boxes, const Box3& next) const {
-  const Point3 spread = grid_.travel(steps_ - 1);
-  const Frustum cone{grown(next, spread, spread), {grid_.travel(1), negated(grid_.travel(1))}};
-  Zone zone{{cone, {under_gaps(boxes, next).empty() ? Box3{} : grid_.limits()}}, {}, next};
+  Zone zone{{cone(next), {under_gaps(boxes, next).empty() ? Box3{} : grid_.limits()}}, {}, next};
   for (const Box3& box : boxes) zone.without.push_back(pyramid(box));
   return zone;
 }

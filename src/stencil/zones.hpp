@@ -12,13 +12,16 @@
 // The next cut is at the edge of a pyramid's top. So one team fills the whole gap, and no cell is
 // stepped twice except where cuts meet.
 //
+// With a map of the reach, each side of a box has its own slope, and cuts swing only by the gentle
+// one. Across a steep side both teams fill a part of the gap.
+//
 // A pyramid leaves a staircase in the two buffers: a cell has the last step that it took in one,
 // and the step before in the other. That is all that a gap needs of it.
 #pragma once
 
 #include <vector>
 
-#include "stencil/grid.hpp"
+#include "stencil/reach_map.hpp"
 
 namespace polder::stencil {
 
@@ -76,7 +79,7 @@ struct Manifest {
 
 class Zones {
  public:
-  Zones(const Grid& grid, Index steps);
+  Zones(const Grid& grid, Index steps, const ReachMap* map = nullptr);
 
   // From the team that begins with `box` to the one that ends with `next`.
   Manifest manifest(const Box3& box, const Box3& next) const;
@@ -94,15 +97,20 @@ class Zones {
 
   Frustum pyramid(const Box3& box) const;
 
+  // The cells from which a box follows that the leg ends with. It has those of step 0 at -1.
+  Frustum cone(const Box3& next) const;
+  Box3 origin_of(const Box3& next) const { return overlap(cone(next).at(-1), grid_.limits()); }
+
   const Grid& grid() const { return grid_; }
   Index steps() const { return steps_; }
 
  private:
-  Box3 above_stairs(const Box3& box) const;
+  Box3 slopes_of(const Box3& box) const;   // as a drift inward
+  Index flight_of(const Box3& box) const;  // the stairs that travel together
 
   Grid grid_;
   Index steps_;
-  Index flight_;  // stairs that travel together
+  const ReachMap* map_;
 };
 
 }  // namespace polder::stencil

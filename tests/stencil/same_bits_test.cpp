@@ -41,6 +41,17 @@ struct Blots {
   std::vector<CellLink> links;
   std::array<bool, 3> wraps{};
   Source source_of_ground = Source::kFormula;
+  std::optional<std::vector<Box3>> far_grounds;  // only cells in reach of these read beyond 1
+
+  bool has_far_ground_in(const Box3& box) const {
+    const auto meets = [&](const Box3& ground) { return !intersection(box, ground).empty(); };
+    return !far_grounds || std::ranges::any_of(*far_grounds, meets);
+  }
+  Box3 read_by(const Point3& at) const {
+    const Box3 far = grown(stencil::box_of(at), reach, reach);
+    const Point3 near{std::min<Index>(reach[0], 1), 1, 1};
+    return has_far_ground_in(far) ? far : grown(stencil::box_of(at), near, near);
+  }
 
   Point3 wrapped(Point3 point) const {
     for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -57,7 +68,7 @@ struct Blots {
 
   Word next(const Point3& at, Index step, auto value, auto ground) const {
     Word sum = 0;
-    for_each_point(grown({at, plus(at, {1, 1, 1})}, reach, reach), [&](const Point3& point) {
+    for_each_point(read_by(at), [&](const Point3& point) {
       sum = sum * 31 + value(point) * ground(point) + (value(at) == 0 ? 0 : ground(point));
     });
     for (auto [stir, end] = stirs.equal_range(step); stir != end; ++stir) sum += stir->second == at;
@@ -70,8 +81,7 @@ struct Blots {
   Word next_of_node(std::size_t node, Word& cell, auto old_value, auto heard) const {
     Word value = 0;
     for (std::size_t other = 0; other < nodes.size(); ++other) {
-      if (grown(stencil::box_of(nodes[node]), reach, reach).contains(nodes[other]))
-        value = value * 29 + old_value(other);
+      if (read_by(nodes[node]).contains(nodes[other])) value = value * 29 + old_value(other);
     }
     for (std::size_t link = 0; link < links.size(); ++link) {
       if (links[link].to == node) value = value * 31 + heard(link);
@@ -323,6 +333,11 @@ class Divided {
     }
     if (blots_.reaches_by_rules) rules.reach = blots_.reach[2];
     rules.rest_lasts = blots_.rest_lasts;
+    if (blots_.far_grounds) {
+      rules.reads_far = [this](const Slice<N>& slice) {
+        return blots_.has_far_ground_in(core::widen(slice.box()));
+      };
+    }
     return rules;
   }
 
@@ -345,6 +360,7 @@ class Divided {
 
 constexpr int kFirstSeedWithLinks = 1000;
 constexpr int kFirstPeriodicSeed = 2000;
+constexpr int kFirstSeedWithFarGround = 3000;
 
 auto seeds_from(int first, int count) { return ::testing::Range(first, first + count); }
 
@@ -372,12 +388,30 @@ class SameBits : public ::testing::TestWithParam<int> {
     blots.reaches_by_rules = GetParam() % 2 > 0;
     blots.is_ended_by_review = GetParam() % 5 > 2;
     blots.rest_lasts = GetParam() >= kFirstSeedWithLinks && GetParam() % 7 < 4;
-    if (GetParam() >= kFirstPeriodicSeed) {
+    if (GetParam() >= kFirstSeedWithFarGround) {
+      draw_far_grounds(blots);
+      if (draw(0, 1) == 0) draw_network(blots);
+    } else if (GetParam() >= kFirstPeriodicSeed) {
       blots.wraps = {is_solid && draw(0, 2) > 0, draw(0, 2) > 0, draw(0, 2) > 0};
     } else if (GetParam() >= kFirstSeedWithLinks) {
       draw_network(blots);
     }
     return blots;
+  }
+
+  void draw_far_grounds(Blots& blots) {
+    const Index reach = blots.reach[0] > 0 ? 2 : draw(2, 5);
+    blots.reach = {blots.reach[0] > 0 ? reach : 0, reach, reach};
+    blots.reaches_by_rules = true;
+    blots.far_grounds.emplace();
+    for (Index count = draw(0, 5); count > 0; --count) {
+      Box3& ground = blots.far_grounds->emplace_back();
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        const Index end = blots.grid.end[axis];
+        ground.begin[axis] = draw(0, end - 1);
+        ground.end[axis] = std::min(end, ground.begin[axis] + draw(1, 1 + end / draw(3, 30)));
+      }
+    }
   }
 
   // Most links are short, and as quick as they can be.
@@ -444,6 +478,7 @@ TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
 INSTANTIATE_TEST_SUITE_P(WithLinks, SameBits, seeds_from(kFirstSeedWithLinks, 20));
 INSTANTIATE_TEST_SUITE_P(Periodic, SameBits, seeds_from(kFirstPeriodicSeed, 20));
+INSTANTIATE_TEST_SUITE_P(WithFarGround, SameBits, seeds_from(kFirstSeedWithFarGround, 20));
 
 class ManyLegs : public SameBits {};
 
@@ -468,6 +503,7 @@ TEST_P(ManyLegs, GiveTheSameBitsAndPacketsHoweverFarTeamsRunAhead) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyLegs, ::testing::Range(0, 12));
 INSTANTIATE_TEST_SUITE_P(WithLinks, ManyLegs, seeds_from(kFirstSeedWithLinks, 4));
 INSTANTIATE_TEST_SUITE_P(Periodic, ManyLegs, seeds_from(kFirstPeriodicSeed, 4));
+INSTANTIATE_TEST_SUITE_P(WithFarGround, ManyLegs, seeds_from(kFirstSeedWithFarGround, 8));
 
 // Rank 1 stands still before its first step, until rank 0 has reached the next superstep. None has
 // over 15 steps, in which a change crosses a sixth of a box.
@@ -539,6 +575,7 @@ TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
 INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
 INSTANTIATE_TEST_SUITE_P(WithLinks, OtherSeats, seeds_from(kFirstSeedWithLinks, 5));
 INSTANTIATE_TEST_SUITE_P(Periodic, OtherSeats, seeds_from(kFirstPeriodicSeed, 5));
+INSTANTIATE_TEST_SUITE_P(WithFarGround, OtherSeats, seeds_from(kFirstSeedWithFarGround, 8));
 
 class EverySave : public SameBits {
  protected:

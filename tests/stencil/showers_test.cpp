@@ -18,6 +18,7 @@ using Word = std::uint32_t;  // its top byte is its life, which falls with each 
 using Sum = std::uint64_t;
 
 constexpr int kLifeShift = 24;
+constexpr int kFirstSeedWithFarGround = 1000;
 
 Sum hash_of(Index y, Index x, Sum value) {
   for (const Index index : {y, x}) value = (value ^ (value >> 29) ^ index) * 0x9e3779b97f4a7c15;
@@ -49,8 +50,15 @@ struct Stage {
   bool is_taken_twice = false;  // with a revert between
   std::vector<Index> reviews_at;
   bool undoes = false;
-  std::optional<Index> dear_row;  // by the rules' cost, which is as often wrong as right
+  std::optional<Index> dear_row;     // by the rules' cost, which is as often wrong as right
+  std::optional<Box<2>> far_ground;  // only cells in reach of it read beyond 1
 
+  bool has_far_ground_in(const Box<2>& box) const {
+    return !far_ground || !intersection(core::widen(box), core::widen(*far_ground)).empty();
+  }
+  Index reach_at(Index y, Index x) const {
+    return has_far_ground_in({{y - reach, x - reach}, {y + reach + 1, x + reach + 1}}) ? reach : 1;
+  }
   bool has_review_after(Index step) const {
     const Index listed = reviews_at.empty() ? 0 : reviews_at.back();
     return period > 0 && (step == steps || std::ranges::count(reviews_at, step) > 0 ||
@@ -64,10 +72,11 @@ struct Weather {
   std::vector<Stage> stages;
 
   // Sets `box` through `write`.
-  void step(const Box<2>& box, Index step, Index reach, auto read, auto write) const {
+  void step(const Box<2>& box, Index step, const Stage& stage, auto read, auto write) const {
     std::vector<Box<2>> raining;
     for (const Shower& shower : showers) raining.push_back(shower.at(step));
     each(box, [&](Index y, Index x) {
+      const Index reach = stage.reach_at(y, x);
       Word greatest = 0;
       Word mixed = 0;
       for (const Index row : {y - reach, y, y + reach}) {
@@ -96,7 +105,7 @@ std::string undivided(const Weather& weather) {
   for (const Stage& stage : weather.stages) {
     for (const Index end = step + stage.steps; step < end; ++step) {
       weather.step(
-          weather.grid, step, stage.reach, [&](Index y, Index x) { return now[at(y, x)]; },
+          weather.grid, step, stage, [&](Index y, Index x) { return now[at(y, x)]; },
           [&](Index y, Index x, Word word) {
             totals[at(y, x)] += next[at(y, x)] = word;
             counted += word;
@@ -152,7 +161,7 @@ class Divided {
 
   void take(const Stage& stage) {
     Rules<2> rules{
-        .kernel = [&](const Slice<2>& slice) { step(slice, stage.reach); },
+        .kernel = [&](const Slice<2>& slice) { step(slice, stage); },
         .rests = [&](const Slice<2>& slice) { return rests(slice); },
         .prepare = [&](const Box<2>&, Index first, Index end) { return rain(first, end); },
         .settle_before = [&](const Step& step, Index end) { settle(step, end); },
@@ -169,6 +178,8 @@ class Divided {
         return slice.box().begin[0] < stage.dear_row ? 9.0 : 1.0;
       };
     }
+    if (stage.far_ground)
+      rules.reads_far = [&](const Slice<2>& slice) { return stage.has_far_ground_in(slice.box()); };
     if (stage.period > 0) {
       rules.survey = [&](const Step& step, Index end) {
         if (end % 2 == 0) count_cells(step);
@@ -192,11 +203,11 @@ class Divided {
     step.set(counted_here_, sum);
   }
 
-  void step(const Slice<2>& slice, Index reach) {
+  void step(const Slice<2>& slice, const Stage& stage) {
     const auto next = slice.write(words_);
     const auto totals = slice.update(totals_);
     Sum counted = 0;
-    weather_.step(slice.box(), first_ + slice.step(), reach, slice.read(words_),
+    weather_.step(slice.box(), first_ + slice.step(), stage, slice.read(words_),
                   [&, owned = slice.owned()](Index y, Index x, Word word) {
                     next(y, x) = word;
                     if (!owned.contains({y, x})) return;
@@ -271,6 +282,11 @@ class Showers : public ::testing::TestWithParam<int> {
       }
       stage.undoes = draw(0, 3) > 0;
       if (draw(0, 1) == 0) stage.dear_row = draw(0, weather.grid.end[0]);
+      if (GetParam() >= kFirstSeedWithFarGround) {
+        stage.reach = draw(2, 6);
+        const Point<2> corner{draw(0, weather.grid.end[0] - 1), draw(0, weather.grid.end[1] - 1)};
+        stage.far_ground = {corner, {corner[0] + draw(1, 150), corner[1] + draw(1, 40)}};
+      }
       steps += weather.stages.emplace_back(stage).steps;
     }
     for (Index count = draw(2, 5); count > 0; --count) {
@@ -329,6 +345,8 @@ TEST_P(Showers, GiveThePlainLoopsBitsThroughReplaysAndResumes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Showers, ::testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(WithFarGround, Showers,
+                         ::testing::Range(kFirstSeedWithFarGround, kFirstSeedWithFarGround + 12));
 
 }  // namespace
 }  // namespace polder::testing

@@ -71,6 +71,7 @@ class Fleet {
     Itinerary itinerary;  // these three of the leg under way
     Planners::Post post;
     double sent_at = 0;
+    int timed_legs = 0;  // on its present ground
 
     const Box3& box() const { return planners.itinerary().own.box; }
   };
@@ -117,11 +118,23 @@ class Fleet {
 
   void look() {
     for (Member& member : members_) {
-      member.report.box = member.planners.jumps() ? Box3{} : member.box();
+      member.report = {member.planners.jumps() ? Box3{} : member.box()};
       member.report.activity = activity_by(grid_, member.box(), [&](const Box3& part) {
         return world_.known_work_in(part) / static_cast<double>(part.size());
       });
+      if (world_.knows_cost() && member.timed_legs > 1) time_work(member);
     }
+  }
+
+  void time_work(Member& member) const {
+    LoadReport& report = member.report;
+    const double guess = world_.land.guess_in(report.box);
+    if (guess < 1) return;
+    const double dearer = world_.land.work_in(report.box) / guess;
+    report.unit = static_cast<float>(dearer * member.machine.unit());
+    report.activity = activity_by(grid_, report.box, [&](const Box3& part) {
+      return world_.land.work_in(part) / dearer / static_cast<double>(part.size());
+    });
   }
 
   void take_census() {
@@ -135,6 +148,7 @@ class Fleet {
       const int rank = member.planners.itinerary().own.rank;
       member.planners = {grid_, teams_, rank, schedule_.stride, recut->cuts, recut->from};
       member.machine.drop_bank();
+      member.timed_legs = -1;
     }
   }
 
@@ -150,6 +164,8 @@ class Fleet {
       for (const Move& other : member.itinerary.partners)
         outgoing.push_back(zones.manifest(member.itinerary.own.box, other.next));
       member.machine.step_rim(member.itinerary.own, steps, outgoing);
+      if (world_.knows_cost() && member.timed_legs++ > 0 && steps > 0) time_work(member);
+      if (steps == 0 && member.report.unit == 0) member.timed_legs = 0;
       member.report.pace = member.machine.pace();
       member.post = member.planners.write(member.report, prospects);
       last = std::max(last, member.sent_at = member.machine.now());

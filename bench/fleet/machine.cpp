@@ -108,12 +108,14 @@ void Machine::catch_up() {
   if (!lap_) return;
   const double steps = std::exchange(lap_work_, 0) / std::max(world_.land.work_in(box_), 1.0);
   lap_->stepped_cells = static_cast<Index>(steps * world_.land.moving_in(box_));
-  lap_->cost = world_.known_work_in(box_) / std::max(world_.land.moving_in(box_), 1.0);
+  if (world_.knows_cost()) lap_->timed_work = Seconds(steps * world_.land.work_in(box_) * unit());
   lap_->all_cells = static_cast<Index>(steps * static_cast<double>(box_.size()));
   lap_->busy = Seconds(std::exchange(lap_busy_, 0));
   lap_->idle = Seconds(std::exchange(lap_idle_, 0));
   meter_.count(*std::exchange(lap_, std::nullopt));
 }
+
+double Machine::unit() const { return 1 / core_.work_between(now_, now_ + 1); }
 
 void Machine::save() {
   spend(world_.options.save);

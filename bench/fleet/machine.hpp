@@ -55,6 +55,7 @@ class Machine {
   void spend(double seconds) { now_ += seconds; }
   void save();
 
+  double unit() const;  // seconds for an ordinary cell, about now
   double now() const { return now_; }
   stencil::Pace pace() const { return meter_.pace(); }
   const PlayedCore& core() const { return core_; }

@@ -90,7 +90,7 @@ class CellOwner {
   std::optional<Planners> planners_;  // none in the last leg of their plans
   Itinerary itinerary_;               // of the present leg
   PaceMeter meter_;
-  double mean_cost_ = 1;  // of the cells that move
+  Scales scales_{grid_};
   Networks networks_;
   FieldStorage storage_;
   RestMap rest_map_;
@@ -99,7 +99,7 @@ class CellOwner {
   BoundaryCopy boundary_copy_{storage_};
   Packer packer_;
   Tally tally_;
-  Setting setting_{storage_, boundary_copy_, tally_, reach_map_, grid_};
+  Setting setting_{storage_, boundary_copy_, tally_, reach_map_, scales_, grid_};
   SweepGraph sweeps_{setting_, rest_map_, threads_};
   bool watches_reach_ = is_set(kCheckReachVariable);
 };

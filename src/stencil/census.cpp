@@ -50,11 +50,15 @@ std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
   std::vector<Box3> from;
   std::vector<Load> loads;
   std::vector<double> works;
-  for (const auto& [report, next, far_tiles] : accounts) {
-    const std::vector<Load> own = loads_of(grid, reports.emplace_back(report));
+  for (const Account& account : accounts) {
+    reports.push_back(account.report);
+    from.push_back(account.next);
+  }
+  to_one_unit(grid, reports);
+  for (const LoadReport& report : reports) {
+    const std::vector<Load> own = loads_of(grid, report);
     loads.insert(loads.end(), own.begin(), own.end());
     works.push_back(work_of(own));
-    from.push_back(next);
   }
   const std::vector<double> shares = lasting_shares_from(reports);
   const double due = sum(works) / sum(shares);

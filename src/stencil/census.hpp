@@ -15,7 +15,7 @@ struct Account {
   LoadReport report;
   Box3 next;                   // with which it begins the next leg
   ReachMap::Runs far_tiles{};  // in its box, while that map is not known
-  POLDER_FIELDS(report, next.begin.at, next.end.at, far_tiles)
+  POLDER_FIELDS(report, report.unit, next.begin.at, next.end.at, far_tiles)
 };
 
 struct Recut {

@@ -201,10 +201,10 @@ void LegRunner::note_leg() const {
   if (!timeline::is_open()) return;
   const auto& [rank, box, next] = owner_.itinerary_.own;
   const auto& [speed, lead, lasting] = report_.pace;
-  timeline::note("leg {} {} {} {} {} {} {} {} {:.0f} {:.2f} {:.0f} {:.0f}", leg().first,
+  timeline::note("leg {} {} {} {} {} {} {} {} {:.3g} {:.2f} {:.3g} {:.3g}", leg().first,
                  leg().steps, stint_.grid.reach, box.begin[1], box.end[1], box.begin[2], box.end[2],
                  next.size() - overlap(box, next).size(), speed, lead, lasting,
-                 work_of(loads_of(stint_.grid, report_)));
+                 work_of(loads_of(stint_.grid, report_)) * (report_.unit > 0 ? report_.unit : 1));
   timeline::note_cores();
 }
 
@@ -233,14 +233,25 @@ void LegRunner::report_work(const FirstActiveSteps& moving) {
   const core::RawRules& rules = stint_.rules;
   core::RawSlice cells = owner_.storage_.slice(owner_.box());
   cells.step = leg().first;
-  const Weights weights = weigh(stint_.grid, cells, moving, rules);
-  owner_.mean_cost_ = weights.mean_cost;
-  const auto look = [&] { return weights.activity; };
-  report_ = {cells.box,
-             rules.rests || rules.cost ? observe(owner_.worker_, stint_.step, look) : look()};
+  owner_.scales_.weigh(cells, moving, rules);
+  report_ = {cells.box};
+  if (rules.cost) return;  // then each leg has news of it
+  const auto look = [&] { return owner_.scales_.report().activity; };
+  report_.activity = rules.rests ? observe(owner_.worker_, stint_.step, look) : look();
 }
 
 void LegRunner::report_pace() {
+  if (stint_.rules.cost && !report_.box.empty()) {
+    struct Timed {
+      Activity activity;
+      float unit = 0;
+    };
+    const auto [activity, unit] = observe(owner_.worker_, stint_.step, [&] {
+      const LoadReport report = owner_.scales_.report();
+      return Timed{report.activity, report.unit};
+    });
+    report_ = {report_.box, activity, {}, unit};
+  }
   report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
 }
 
@@ -330,12 +341,13 @@ void LegRunner::finish_before(Index step) {
   const Index repeated = owner_.tally_.repeated.exchange(0);
   const Index passed = owner_.tally_.passed;
   lap_->stepped_cells = useful;
-  lap_->cost = owner_.mean_cost_;
+  const std::chrono::nanoseconds timed(owner_.tally_.useful_nanoseconds.exchange(0));
+  if (stint_.rules.cost) lap_->timed_work = timed;
   lap_->all_cells = passed - std::exchange(passed_before_lap_, passed) - repeated;
   lap_->busy = busy_time(effort_) - busy_time(before_lap_);
   lap_->idle = effort_.waiting - before_lap_.waiting;
-  timeline::note("lap {} {} {} {} {:.3f}", useful, repeated, lap_->all_cells, lap_->cells_ahead,
-                 lap_->cost);
+  timeline::note("lap {} {} {} {} {}", useful, repeated, lap_->all_cells, lap_->cells_ahead,
+                 timed.count());
   owner_.meter_.count(*std::exchange(lap_, std::nullopt));
   effort_.useful_cells += useful;
   effort_.repeated_cells += repeated;

@@ -48,6 +48,12 @@ Pace mean_pace(std::span<const LoadReport> reports) {
 
 }  // namespace
 
+std::vector<Box3> parts_of(const Grid& grid, const Box3& box) {
+  std::vector<Box3> parts;
+  for (Index number = 0; number < kParts; ++number) parts.push_back(part_of(grid, box, number));
+  return parts;
+}
+
 Activity activity_by(const Grid& grid, const Box3& box,
                      const std::function<double(const Box3& part)>& work_of_a_cell) {
   std::array<double, kParts> works{};
@@ -73,6 +79,21 @@ std::vector<Load> loads_of(const Grid& grid, const LoadReport& report) {
     if (!box.empty()) loads.push_back({box, std::lerp(kWeightAtRest, 1.0, work)});
   }
   return loads;
+}
+
+void to_one_unit(const Grid& grid, std::span<LoadReport> reports) {
+  double work = 0;
+  double seconds = 0;
+  for (const LoadReport& report : reports) {
+    const double timed = report.unit > 0 ? work_of(loads_of(grid, report)) : 0;
+    work += timed;
+    seconds += timed * report.unit;
+  }
+  for (LoadReport& report : reports) {
+    const double unit = std::exchange(report.unit, 0);
+    if (unit > 0 && seconds > 0)
+      report.activity.dearest *= static_cast<float>(unit * work / seconds);
+  }
 }
 
 std::vector<Load> loads_from(const Grid& grid, std::span<const LoadReport> reports,
@@ -116,15 +137,18 @@ std::vector<double> lasting_shares_from(std::span<const LoadReport> reports) {
 void PaceMeter::count(const Lap& lap) {
   // The first steps mostly wait for memory that was never used.
   if (lap.all_cells <= 0 || lap.cells_in_leg == 0 || !std::exchange(is_warm_, true)) return;
+  if (is_timed_ != lap.timed_work.has_value()) *this = {};
+  is_warm_ = true;
+  is_timed_ = lap.timed_work.has_value();
   const auto stepped = static_cast<double>(lap.stepped_cells);
   const double all = std::max(stepped, static_cast<double>(lap.all_cells));
   // The time of a team whose cells nearly all rest says little about its speed.
-  if (stepped < kWeightAtRest * all) {
+  if (stepped < kWeightAtRest * all || lap.timed_work == Seconds{}) {
     pace_ = {};
     return;
   }
   // A cell at rest counts as it does when the work is shared out, whatever it has really cost.
-  const double cells = std::lerp(stepped * lap.cost, all, kWeightAtRest);
+  const double cells = is_timed_ ? lap.timed_work->count() : std::lerp(stepped, all, kWeightAtRest);
   for (Average* average : {&recent_, &lasting_}) {
     const double kept = std::exp(-lap.busy / average->memory);
     average->cells = average->cells * kept + cells;

@@ -15,11 +15,12 @@ struct Activity {
   POLDER_FIELDS(parts, dearest)
 };
 
+std::vector<Box3> parts_of(const Grid& grid, const Box3& box);  // some may be empty
 Activity activity_by(const Grid& grid, const Box3& box,
                      const std::function<double(const Box3& part)>& work_of_a_cell);
 
 struct Pace {
-  float speed = 0;    // ordinary cells a second, or 0 if there were too few to tell
+  float speed = 0;    // ordinary cells a second, or timed work, or 0 if there was too little
   float lead = 0;     // how many legs ahead of the exchanges it is
   float lasting = 0;  // its speed over a longer time
   POLDER_FIELDS(speed, lead, lasting)
@@ -29,8 +30,12 @@ struct LoadReport {
   Box3 box;
   Activity activity;
   Pace pace;
+  float unit = 0;  // if the activity was timed, the CPU seconds for which its 1 stands. Not saved
   POLDER_FIELDS(box.begin.at, box.end.at, activity, pace)
 };
+
+// Brings the timed ones to their mean unit, which the others are taken to have.
+void to_one_unit(const Grid& grid, std::span<LoadReport> reports);
 
 std::vector<Load> loads_of(const Grid& grid, const LoadReport& report);
 
@@ -51,8 +56,8 @@ class PaceMeter {
   // What a team has done from one exchange to the next, for that leg or later ones.
   struct Lap {
     Index stepped_cells = 0;
-    Index all_cells = 0;  // with those at rest
-    double cost = 1;      // of a stepped one
+    Index all_cells = 0;                // with those at rest
+    std::optional<Seconds> timed_work;  // the CPU time of the stepped ones, if costs are timed
     Index cells_in_leg = 0;
     double legs_in_stride = 1;
     Index cells_ahead = 0;  // times steps, of its pyramid, when the exchange came. Or behind
@@ -74,6 +79,7 @@ class PaceMeter {
   };
 
   bool is_warm_ = false;
+  bool is_timed_ = false;
   Average recent_{Seconds(0.1)};
   Average lasting_{Seconds(20)};
   Pace pace_;

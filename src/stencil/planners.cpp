@@ -96,6 +96,7 @@ std::vector<Move> Planners::draft(const Prospect& prospect) {
   if (prospect.goes_to_equal_areas) {
     put_cuts_at(Cuts::equal(grid_, teams_));
   } else {
+    to_one_unit(grid_, known.reports);
     const auto tells = [](const LoadReport& report) { return !report.box.empty(); };
     if (std::ranges::any_of(known.reports, tells)) {
       Cuts without_swing = groups;
@@ -131,7 +132,7 @@ Planners::Post Planners::write(const LoadReport& own, std::span<const Prospect> 
     post.notes[rank].push_back(std::move(note));
     post.sources.insert(rank);
   };
-  trade(host_of(group_), own);
+  trade(host_of(group_), Report{own});
   if (planner_ && starts_.size() == 2) {
     draft(prospects[1]);
     send_itineraries(post);
@@ -147,8 +148,8 @@ Planners::Post Planners::write(const LoadReport& own, std::span<const Prospect> 
 
 void Planners::read(int source, std::vector<Note> notes) {
   for (Note& note : notes) {
-    if (const auto* report = std::get_if<LoadReport>(&note)) {
-      planner_.value().known.reports.at(teams_.team_of(source) - starts_[group_]) = *report;
+    if (const auto* report = std::get_if<Report>(&note)) {
+      planner_.value().known.reports.at(teams_.team_of(source) - starts_[group_]) = report->load;
     } else if (const auto* draft = std::get_if<Draft>(&note)) {
       std::ranges::copy(*draft, std::back_inserter(planner_.value().known.drafts));
     } else {
@@ -161,6 +162,7 @@ Planners::State Planners::state() const {
   State state{itinerary_, jumps_};
   if (!planner_) return state;
   state.planner = planner_->known;
+  to_one_unit(grid_, state.planner->reports);
   state.planner->groups = planner_->groups.state();
   state.planner->teams = planner_->teams.state();
   return state;

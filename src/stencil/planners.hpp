@@ -47,7 +47,11 @@ struct SavedPlanner {
 // One team's part of the planners.
 class Planners {
  public:
-  using Note = std::variant<LoadReport, Itinerary, Draft>;
+  struct Report {
+    LoadReport load;
+    POLDER_FIELDS(load, load.unit)
+  };
+  using Note = std::variant<Report, Itinerary, Draft>;
 
   // Of one leg. Both are by rank, and without this team.
   struct Post {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "os/process/thread_time.hpp"
 #include "stencil/scratch_cells.hpp"
 
 namespace polder::stencil {
@@ -28,7 +29,7 @@ constexpr Index kStepsBetweenLooks = 128;
 
 bool Sweep::do_a_portion() {
   if (tiles_done_ == 0) begin();
-  if (tiles_ > 0) step_tile(tiles_done_++);
+  if (tiles_ > 0) setting_.rules->cost ? time_tile(tiles_done_++) : step_tile(tiles_done_++);
   Tally& tally = setting_.tally;
   tally.passed +=
       piece_.volume / std::max<Index>(tiles_, 1) + (tiles_done_ == 1 ? piece_.volume % tiles_ : 0);
@@ -74,6 +75,18 @@ void Sweep::cut_into_tiles() {
   tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 
+void Sweep::time_tile(Index number) {
+  const Duration before = thread_cpu_time();
+  stepped_hull_ = {};
+  step_tile(number);
+  if (stepped_cells_ == 0) return;
+  const Duration time = thread_cpu_time() - before;
+  setting_.scales.count(stepped_hull_, stepped_cells_, time);
+  setting_.tally.useful_nanoseconds +=
+      static_cast<Index>(static_cast<double>(time.count()) * static_cast<double>(useful_cells_) /
+                         static_cast<double>(stepped_cells_));
+}
+
 void Sweep::step_tile(Index number) {
   const Box3 tile = shifted(first_tile_, {number / tiles_in_plane_ * first_tile_.extent(0),
                                           number % tiles_in_plane_ * first_tile_.extent(1), 0});
@@ -109,6 +122,7 @@ void Sweep::step_box(const Box3& box, Index step) {
     setting_.rules->kernel(slice);
     useful_cells_ += slice.owned.size();
     stepped_cells_ += part.size();
+    stepped_hull_ = hull(stepped_hull_, part);
     if (step + 1 == stage_.steps && stage_.at_end != nullptr) mark(part);
   }
   if (step == 0 && changed_) settle(box, parts);

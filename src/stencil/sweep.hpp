@@ -8,6 +8,7 @@
 #include "stencil/boundary_copy.hpp"
 #include "stencil/pieces.hpp"
 #include "stencil/rest_map.hpp"
+#include "stencil/weighing.hpp"
 
 namespace polder::stencil {
 
@@ -15,7 +16,8 @@ namespace polder::stencil {
 struct Tally {
   std::atomic<Index> useful = 0;
   std::atomic<Index> repeated = 0;
-  std::atomic<Index> passed = 0;  // those, and the ones that rest
+  std::atomic<Index> passed = 0;              // those, and the ones that rest
+  std::atomic<Index> useful_nanoseconds = 0;  // of CPU time, if the rules have a cost
 };
 
 // What all of a team's sweeps share. It changes only while the threads are paused.
@@ -24,6 +26,7 @@ struct Setting {
   BoundaryCopy& boundary_copy;
   Tally& tally;
   const ReachMap& reach_map;
+  Scales& scales;
   Grid grid;  // with the reach of the rules
   const core::RawRules* rules = nullptr;
   Index present = 0;                 // the storage's step
@@ -58,6 +61,7 @@ class Sweep : public Task {
   bool do_a_portion() override;
   void begin();
   void cut_into_tiles();
+  void time_tile(Index number);
   void step_tile(Index number);
   bool is_idle(const Box3& cells) const;
   void step_box(const Box3& box, Index step);
@@ -76,8 +80,9 @@ class Sweep : public Task {
   Index tiles_in_plane_ = 1;
   Index tiles_ = 0;
   Index tiles_done_ = 0;
-  Index useful_cells_ = 0;  // these two in the present tile
+  Index useful_cells_ = 0;  // these three in the present tile
   Index stepped_cells_ = 0;
+  Box3 stepped_hull_;
 };
 
 }  // namespace polder::stencil

@@ -30,6 +30,10 @@ class Fleet {
     if (!options.is_wet) rules_.rests = [](const auto&) { return false; };
     if (world_.knows_cost()) rules_.cost = [](const auto&) { return 1.0; };
     if (options.reviews) rules_.review = [](auto, auto) { return true; };
+    if (maps_reach_) {
+      rules_.reads_far = [this](const auto& tile) { return world_.land.is_deep_in(tile.box); };
+      world_.map.learn(world_.map.survey({.box = grid_.bounds}, rules_));
+    }
     plan_crashes();
   }
 
@@ -90,7 +94,7 @@ class Fleet {
     const Course course = schedule_.course(call);
     for (Index superstep = 0; superstep < course.supersteps; ++superstep) {
       const Outlook outlook =
-          outlook_from(schedule_, course, superstep, call.reach, rules_, calendar_);
+          outlook_from(schedule_, course, superstep, reach_of_cuts_, rules_, calendar_);
       std::vector<Leg> legs = course.legs_of(superstep);
       world_.land.go_to(taken + legs.front().first);
       look();
@@ -156,7 +160,7 @@ class Fleet {
   void take_leg(std::span<const Leg> legs, std::span<const Prospect> prospects,
                 bool is_collective) {
     const Index steps = legs.front().steps;
-    const Zones zones(world_.grid, steps);
+    const Zones zones = world_.zones(steps);
     double last = 0;
     for (Member& member : members_) {
       member.itinerary = member.planners.itinerary();
@@ -178,14 +182,16 @@ class Fleet {
           member.planners.read(source, std::move(notes.mapped()));
       }
       std::vector<Manifest> incoming;
+      std::vector<Box3> boxes{own.box};
       for (const Move& other : member.itinerary.partners) {
+        boxes.push_back(other.box);
         if (!incoming.emplace_back(zones.manifest(other.box, own.next)).empty())
           sources.insert(other.rank);
       }
       double until = is_collective ? last + options_.collective : 0;
       for (const int source : sources) until = std::max(until, member_of(source).sent_at);
       member.machine.run_ahead(until + options_.latency, own, steps, legs.subspan(1));
-      member.machine.receive(own, steps, incoming);
+      member.machine.receive(own, steps, incoming, boxes);
     }
   }
 
@@ -241,8 +247,10 @@ class Fleet {
   Schedule schedule_ = plan_schedule(
       grid_, teams_,
       {.cell_time = std::chrono::nanoseconds(4), .exchange_every = options_.exchange_every});
+  bool maps_reach_ = options_.gives_reach_map && !options_.is_wet;
+  Index reach_of_cuts_ = maps_reach_ ? 1 : options_.reach;
   World world_{options_, grid_.with_reach(options_.reach), schedule_.stride,
-               schedule_.creep(options_.reach)};
+               schedule_.creep(reach_of_cuts_)};
   polder::core::RawRules rules_;
   CensusCalendar calendar_;
   std::deque<Member> members_;

@@ -20,6 +20,7 @@ class Land {
   double work_in(const Box3& box) const { return sum(work_, box); }
   double guess_in(const Box3& box) const { return sum(guess_, box); }
   double moving_in(const Box3& box) const { return sum(moving_, box); }
+  bool is_deep_in(const Box3& box) const { return guess_in(box) > moving_in(box) + 1; }
 
  private:
   using Table = std::vector<double>;  // of summed areas, in pixels

@@ -8,11 +8,13 @@ namespace bench::fleet {
 using Seconds = stencil::PaceMeter::Seconds;
 using stencil::overlap;
 
-double Machine::volume(const Box3& base, Index steps) const {
-  const auto layer = [&](Index step) {
-    return world_.land.work_in(world_.grid.inset(base, step * world_.grid.reach));
-  };
-  return static_cast<double>(steps) * (layer(0) + 4 * layer(steps / 2) + layer(steps)) / 6;
+double Machine::volume(const stencil::Frustum& shape, Index steps) const {
+  const auto layer = [&](Index step) { return world_.land.work_in(shape.at(step)); };
+  return steps == 0 ? 0
+                    : static_cast<double>(steps) *
+                          (layer(0) + 2 * layer((steps - 1) / 2) + 2 * layer(steps / 2) +
+                           layer(steps - 1)) /
+                          6;
 }
 
 void Machine::work(double amount) {
@@ -40,9 +42,9 @@ void Machine::carry(std::span<const stencil::Manifest> manifests) {
 
 void Machine::step_rim(const stencil::Move& move, Index steps,
                        std::span<const stencil::Manifest> outgoing) {
-  const auto& [options, grid, stride, creep, land, lines] = world_;
+  const auto& [options, grid, stride, creep, land, lines, map] = world_;
   catch_up();
-  const double pyramid = volume(move.box, steps);
+  const double pyramid = volume(world_.zones(steps).pyramid(move.box), steps);
   const Box3 kept = grid.inset(overlap(move.box, move.next), steps * grid.reach);
   const double core = std::min(pyramid, static_cast<double>(steps) * land.work_in(kept));
   const double banked = bank_.empty() ? 0 : std::min(bank_.front(), pyramid);
@@ -62,13 +64,16 @@ void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
   double room = std::max(0.0, possible - owed_);
   owed_ -= possible - room;
   bank_.resize(std::max(bank_.size(), later.size()));
-  Box3 base = move.box;
+  stencil::Frustum shape = world_.zones(steps).pyramid(move.box);
   Box3 held = move.next;
   for (std::size_t at = 0; at < later.size() && room > 0; ++at) {
-    base = overlap(held, grid.inset(base, steps == 0 ? 0 : (steps + 1) * grid.reach));
+    const Box3 base = overlap(held, steps == 0 ? move.box : shape.at(steps));
+    const Box3 roamed = grid.around(move.next, static_cast<Index>(at) * world_.creep);
     held = grid.inset(held, world_.creep);
     steps = later[at].steps;
-    const double more = std::min(std::max(volume(base, steps) - bank_[at], 0.0), room);
+    shape = stencil::Zones(world_.map.grid_for(grid, grid.origin_of(roamed, steps + 1)), steps)
+                .pyramid(base);
+    const double more = std::min(std::max(volume(shape, steps) - bank_[at], 0.0), room);
     bank_[at] += more;
     room -= more;
   }
@@ -79,10 +84,10 @@ void Machine::run_ahead(double until, const stencil::Move& move, Index steps,
 }
 
 void Machine::receive(const stencil::Move& move, Index steps,
-                      std::span<const stencil::Manifest> incoming) {
-  const auto& [options, grid, stride, creep, land, lines] = world_;
+                      std::span<const stencil::Manifest> incoming, std::span<const Box3> boxes) {
+  const auto& [options, grid, stride, creep, land, lines, map] = world_;
   const Index travel = steps * grid.reach;
-  if (const Box3 needed = grid.around(move.next, travel); !held_.covers(needed)) {
+  if (const Box3 needed = world_.zones(steps).origin_of(move.next); !held_.covers(needed)) {
     const Box3 old = std::exchange(held_, grid.around(needed, stride / 3));
     const auto gained = static_cast<double>(held_.size() - overlap(held_, old).size());
     spend(gained * options.move_ns * 1e-9);
@@ -97,9 +102,10 @@ void Machine::receive(const stencil::Move& move, Index steps,
           .legs_in_stride =
               static_cast<double>(stride) / static_cast<double>(std::max<Index>(travel, 1)),
           .cells_ahead = static_cast<Index>(legs_ahead * static_cast<double>(box_.size() * steps))};
-  const double gaps = leg - volume(box_, steps);
-  owed_ += gaps;
-  tally_.useful += gaps;
+  tally_.useful += leg - volume(world_.zones(steps).pyramid(move.box), steps);
+  const stencil::Zone gaps = world_.zones(steps).gaps(boxes, box_);
+  for (Index step = 0; step < steps; ++step)
+    gaps.for_each_part(grid.bounds, step, [&](const Box3& part) { owed_ += land.work_in(part); });
 }
 
 void Machine::catch_up() {

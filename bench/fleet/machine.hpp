@@ -21,6 +21,9 @@ struct World {
   Index creep = 0;
   Land land{options};
   std::vector<double> lines{0};  // when each came to count
+  stencil::ReachMap map{grid.with_reach(1)};
+
+  stencil::Zones zones(Index steps) const { return {grid, steps, &map}; }
 
   // As the library sees the land.
   bool knows_cost() const { return options.gives_cost && !options.is_wet; }
@@ -48,7 +51,8 @@ class Machine {
                 std::span<const stencil::Manifest> outgoing);
   void run_ahead(double until, const stencil::Move& move, Index steps,
                  std::span<const stencil::Leg> later);
-  void receive(const stencil::Move& move, Index steps, std::span<const stencil::Manifest> incoming);
+  void receive(const stencil::Move& move, Index steps, std::span<const stencil::Manifest> incoming,
+               std::span<const Box3> boxes);
 
   void catch_up();  // with the legs that it has exchanged
   void drop_bank() { bank_.clear(); }
@@ -62,7 +66,7 @@ class Machine {
   const Tally& tally() const { return tally_; }
 
  private:
-  double volume(const Box3& base, Index steps) const;  // of a pyramid
+  double volume(const stencil::Frustum& shape, Index steps) const;
   void work(double amount);
   void carry(std::span<const stencil::Manifest> manifests);
   void recover_if_due();

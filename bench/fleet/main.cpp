@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   add_positive("--period", options.period, "steps between collectives of the whole job");
   app.add_flag("--reviews", options.reviews, "take those as reviews inside one advance");
   app.add_flag("!--no-cost", options.gives_cost, "the rules do not say what a cell costs");
+  app.add_flag("!--no-reach-map", options.gives_reach_map, "nor where the kernel reads far");
   add_positive("--exchange-every", options.exchange_every);
   app.add_flag("--wet", options.is_wet, "all cells cost the same");
   add_positive("--deep-cost", options.deep_cost, "of a cell in a canyon");

@@ -22,6 +22,7 @@ struct Options {
   Index period = 512;
   bool reviews = false;  // or else each period is an advance
   bool gives_cost = true;
+  bool gives_reach_map = true;
   std::optional<Index> exchange_every;
 
   bool is_wet = false;

@@ -42,14 +42,14 @@ Ground ground_at(double south, double east, double drift) {
 void Land::go_to(Index step) {
   if (options_.is_wet) return;
   constexpr Index kRow = kPixels + 1;
-  for (Table* table : {&work_, &guess_, &moving_}) table->resize(kRow * kRow);
+  for (Table* table : {&work_, &guess_, &moving_, &deep_}) table->resize(kRow * kRow);
   const double drift = options_.drift * static_cast<double>(step) / kPeriod;
   const auto place = [&](Index pixel) {
     return (static_cast<double>(pixel) - 0.5) / kPixels * static_cast<double>(options_.cells) /
            kPeriod;
   };
   const std::array works{kWorkAtRest, 1.0, options_.sea_cost, options_.deep_cost};
-  const std::array guesses{0.0, 1.0, 1.0, options_.guessed_deep_cost};
+  const std::array guesses{0.0, 1.0, options_.guessed_sea_cost, options_.guessed_deep_cost};
   for (Index y = 1; y < kRow; ++y) {
     for (Index x = 1; x < kRow; ++x) {
       const auto add = [at = y * kRow + x](Table& table, double value) {
@@ -58,6 +58,7 @@ void Land::go_to(Index step) {
       const auto ground = static_cast<std::size_t>(ground_at(place(y), place(x), drift));
       add(work_, works.at(ground));
       add(guess_, guesses.at(ground));
+      add(deep_, ground == works.size() - 1 ? 1 : 0);
       add(moving_, ground > 0 ? 1 : 0);
     }
   }

@@ -20,7 +20,7 @@ class Land {
   double work_in(const Box3& box) const { return sum(work_, box); }
   double guess_in(const Box3& box) const { return sum(guess_, box); }
   double moving_in(const Box3& box) const { return sum(moving_, box); }
-  bool is_deep_in(const Box3& box) const { return guess_in(box) > moving_in(box) + 1; }
+  bool is_deep_in(const Box3& box) const { return sum(deep_, box) > 1; }
 
  private:
   using Table = std::vector<double>;  // of summed areas, in pixels
@@ -31,6 +31,7 @@ class Land {
   Table work_;
   Table guess_;
   Table moving_;
+  Table deep_;
 };
 
 }  // namespace bench::fleet

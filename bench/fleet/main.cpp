@@ -31,7 +31,8 @@ int main(int argc, char** argv) {
   app.add_flag("--wet", options.is_wet, "all cells cost the same");
   add_positive("--deep-cost", options.deep_cost, "of a cell in a canyon");
   add_positive("--guessed-deep-cost", options.guessed_deep_cost, "the same, as the rules say it");
-  add_positive("--sea-cost", options.sea_cost, "of other cells of the sea, which they guess at 1");
+  add_positive("--sea-cost", options.sea_cost, "of other cells of the sea");
+  add_positive("--guessed-sea-cost", options.guessed_sea_cost, "the same, as the rules say it");
   add("--drift", options.drift, "of the showers, in cells a step");
   add_positive("--fastest", options.fastest_ns, "ns for a cell on the fastest machine");
   add_positive("--slowest", options.slowest_ns, "the same on the slowest");

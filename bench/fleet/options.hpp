@@ -28,8 +28,9 @@ struct Options {
   bool is_wet = false;
   double sea_cost = 2.1;
   double deep_cost = 5;
-  double guessed_deep_cost = 3.25;  // by the rules, which take the sea for ordinary
-  double drift = 0.3;               // of the showers, in cells a step
+  double guessed_sea_cost = 1;  // these two by the rules
+  double guessed_deep_cost = 3.25;
+  double drift = 0.3;  // of the showers, in cells a step
 
   double fastest_ns = 5;
   double slowest_ns = 7.5;
@@ -44,7 +45,7 @@ struct Options {
   double resting_halo_ns = 30;  // for any cell that is sent
   double move_ns = 200;         // for a cell that a machine comes to hold, with its constants
   double keep_ns = 30;
-  double save = 0.3;
+  double save = 0.1;
   double save_every = 7;
 
   int crashes = 0;

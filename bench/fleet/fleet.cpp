@@ -145,7 +145,11 @@ class Fleet {
     calendar_.count_census();
     std::vector<Account> accounts;
     for (const Member& member : members_) accounts.push_back({member.report, member.box()});
-    const std::optional<Recut> recut = recut_by(grid_, teams_, accounts, Need::kIfItPays);
+    const Census census(grid_, accounts);
+    const std::optional<Recut> recut =
+        recut_by(grid_, teams_, census, Need::kIfItPays,
+                 schedule_.creep_in_step(options_.reach, reach_of_cuts_));
+    for (Member& member : members_) member.planners.aim_groups(census.loads, census.shares);
     if (!recut) return;
     ++recuts_;
     for (Member& member : members_) {

@@ -28,6 +28,7 @@ class Land {
   double sum(const Table& table, const Box3& box) const;
 
   const Options& options_;
+  Index period_ = -1;
   Table work_;
   Table guess_;
   Table moving_;

@@ -60,6 +60,9 @@ class CellOwner {
   ReachMap& reach_map() { return reach_map_; }
   void learn_reach(std::span<const Account> accounts);
 
+  void aim_groups(const Census& census) {
+    planners_.value().aim_groups(census.loads, census.shares);
+  }
   // After a turn back. The next leg jumps to those cuts.
   void follow(const Recut& recut, const Teams& teams);
   // The present leg is then the last, unless it follows a re-cut.

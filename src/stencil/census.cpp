@@ -42,17 +42,21 @@ double most_cells_gained(const Grid& grid, const Recut& recut) {
   return static_cast<double>(most);
 }
 
+// For which a jump would gain, if the excess fell evenly while the cuts crept to their aims.
+double steps_of_gain(const Grid& grid, const Teams& teams, const Census& census, double creep) {
+  Cuts cuts = Cuts::between(grid, teams, census.boxes);
+  cuts.aim(grid.bounds, census.loads, census.shares, Cuts::Axes::kStay);
+  const auto way = static_cast<double>(cuts.longest_way());
+  return way >= 2 * kStepsOfGain * creep ? kStepsOfGain : way / creep / 2;
+}
+
 }  // namespace
 
-std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
-                              std::span<const Account> accounts, Need need) {
+Census::Census(const Grid& grid, std::span<const Account> accounts) {
   std::vector<LoadReport> reports;
-  std::vector<Box3> from;
-  std::vector<Load> loads;
-  std::vector<double> works;
   for (const Account& account : accounts) {
     reports.push_back(account.report);
-    from.push_back(account.next);
+    boxes.push_back(account.next);
   }
   to_one_unit(grid, reports);
   for (const LoadReport& report : reports) {
@@ -60,9 +64,16 @@ std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
     loads.insert(loads.end(), own.begin(), own.end());
     works.push_back(work_of(own));
   }
-  const std::vector<double> shares = lasting_shares_from(reports);
+  shares = lasting_shares_from(reports);
+}
+
+std::optional<Recut> recut_by(const Grid& grid, const Teams& teams, const Census& census, Need need,
+                              double creep) {
+  const auto& [loads, from, works, shares] = census;
   const double due = sum(works) / sum(shares);
-  const double gain = (heaviest(teams, works, shares) - due) * kStepsOfGain - due * kStepsForAJump;
+  const double excess = heaviest(teams, works, shares) - due;
+  if (need == Need::kIfItPays && excess * kStepsOfGain <= due * kStepsForAJump) return std::nullopt;
+  const double gain = excess * steps_of_gain(grid, teams, census, creep) - due * kStepsForAJump;
   if (need == Need::kIfItPays && gain <= 0) return std::nullopt;
 
   Recut recut{from, Cuts::between(grid, teams, from)};

@@ -1,6 +1,7 @@
-// Now and then all teams' reports are gathered, and make a map of the work in the whole grid. If it
-// pays, all cuts then jump at once to where that map puts them. Every captain comes to the same
-// cuts by itself. journal/stencil-census.md has the measurements.
+// Now and then all teams' reports are gathered, and make a map of the work in the whole grid. The
+// cuts between the groups then creep to where that map puts them, or if it pays, all cuts jump at
+// once. Every captain comes to the same cuts by itself. journal/stencil-census.md has the
+// measurements.
 #pragma once
 
 #include <optional>
@@ -25,8 +26,18 @@ struct Recut {
 
 enum class Need : bool { kIfItPays, kAlways };
 
-std::optional<Recut> recut_by(const Grid& grid, const Teams& teams,
-                              std::span<const Account> accounts, Need need);
+struct Census {
+  Census(const Grid& grid, std::span<const Account> accounts);
+
+  std::vector<Load> loads;
+  std::vector<Box3> boxes;  // these three by team
+  std::vector<double> works;
+  std::vector<double> shares;
+};
+
+// Without a jump, a cut moves by at most `creep` cells in a step.
+std::optional<Recut> recut_by(const Grid& grid, const Teams& teams, const Census& census, Need need,
+                              double creep);
 
 // Says when one is due. All workers keep it alike. The first ones soon follow each other, since the
 // machines' speeds are only just being learnt.

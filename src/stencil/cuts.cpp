@@ -1,6 +1,7 @@
 #include "stencil/cuts.hpp"
 
 #include <cmath>
+#include <limits>
 #include <numeric>
 #include <ranges>
 #include <tuple>
@@ -131,6 +132,17 @@ void Cuts::creep(Index swing, Index most) {
     cut.at =
         std::clamp(std::clamp<Index>(aim.at + swing, 1, edge - 1), cut.at - most, cut.at + most);
   }
+}
+
+Index Cuts::longest_way() const {
+  Index longest = 0;
+  for (std::size_t part = 1; part < parts_; ++part) {
+    const Cut& cut = state_.cuts[part];
+    if (cut.at <= 0 || cut.at >= grid_.bounds.end[cut.axis])
+      return std::numeric_limits<Index>::max();
+    longest = std::max(longest, std::abs(state_.aims[part].at - cut.at));
+  }
+  return longest;
 }
 
 std::vector<Box3> Cuts::boxes(const Box3& whole) const {

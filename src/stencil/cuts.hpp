@@ -54,6 +54,7 @@ class Cuts {
   // `most`, and cannot turn it.
   void jump() { state_.cuts = state_.aims; }
   void creep(Index swing, Index most);
+  Index longest_way() const;  // that any must creep. There is none for a cut at the grid's edge
 
   std::vector<Box3> boxes(const Box3& whole) const;  // by part. Some may be empty
 

@@ -100,7 +100,7 @@ std::vector<Move> Planners::draft(const Prospect& prospect) {
     const auto tells = [](const LoadReport& report) { return !report.box.empty(); };
     if (std::ranges::any_of(known.reports, tells)) {
       Cuts without_swing = groups;
-      without_swing.jump();
+      without_swing.creep(0, prospect.creep);
       const Box3 box = without_swing.boxes(grid_.bounds)[group_];
       teams.aim(box, loads_from(grid_, known.reports, box), shares_from(known.reports),
                 Cuts::Axes::kStay);
@@ -156,6 +156,14 @@ void Planners::read(int source, std::vector<Note> notes) {
       itinerary_ = std::get<Itinerary>(std::move(note));
     }
   }
+}
+
+void Planners::aim_groups(const std::vector<Load>& loads, std::span<const double> shares) {
+  if (!planner_ || loads.empty()) return;
+  std::vector<double> sums;
+  for (std::size_t at = 1; at < starts_.size(); ++at)
+    sums.push_back(std::reduce(shares.data() + starts_[at - 1], shares.data() + starts_[at]));
+  planner_->groups.aim(grid_.bounds, loads, sums, Cuts::Axes::kStay);
 }
 
 Planners::State Planners::state() const {

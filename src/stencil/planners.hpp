@@ -1,7 +1,7 @@
 // How the cuts follow the teams' speeds and work from leg to leg, with no barrier.
 //
-// The teams form groups of about 32, whose own boxes only swing until the grid is cut anew (see
-// census.hpp). Each group has a planner, which lives with its last team. Notes ride on the
+// The teams form groups of about 32, whose own boxes follow the last census (see census.hpp).
+// Each group has a planner, which lives with its last team. Notes ride on the
 // exchanges, and go one hop in each leg. In every leg a planner:
 //
 //   - hears its teams' reports;
@@ -84,6 +84,9 @@ class Planners {
   // one. `prospects` has the present leg and the kMostLegsAhead after it.
   Post write(const LoadReport& own, std::span<const Prospect> prospects);
   void read(int source, std::vector<Note> notes);
+
+  // Between two legs, and alike on all teams. The `shares` are by team.
+  void aim_groups(const std::vector<Load>& loads, std::span<const double> shares);
 
   State state() const;
   void restore(State state);

@@ -228,6 +228,12 @@ Course Schedule::course(const AdvanceCall& call) const {
   return {first.supersteps + later + periods, legs_of, is_review};
 }
 
+double Schedule::creep_in_step(Index reach, Index reach_of_cuts) const {
+  const Leg usual = without_reviews({superstep_steps, Opening::kNone, reach}).legs_of(0).front();
+  return static_cast<double>(creep(reach_of_cuts)) /
+         static_cast<double>(std::max<Index>(usual.steps, 1));
+}
+
 Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options) {
   const Box3 box = innermost_box(grid, teams);
   const std::vector<Index> extents = cut_extents(grid, box);

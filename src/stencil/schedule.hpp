@@ -55,6 +55,7 @@ struct Schedule {
   std::function<Index(Index reach)> creep = [stride = stride](Index) { return stride; };
 
   Course course(const AdvanceCall& call) const;
+  double creep_in_step(Index reach, Index reach_of_cuts) const;
 };
 
 Schedule plan_schedule(const Grid& grid, const Teams& teams, const StencilOptions& options);

@@ -220,6 +220,7 @@ class Stencil : public core::Stencil,
     const std::byte advanced = (history & ~kWasEnded) | kHasAdvanced;
     const Grid grid = grid_.with_reach(call.reach);
     const Index reach_of_cuts = maps_reach(grid_, rules) ? grid_.reach : call.reach;
+    creep_in_step_ = planned.creep_in_step(call.reach, reach_of_cuts);
     const auto wider_rules =
         grid.is_periodic() ? std::optional(for_images(grid, rules)) : std::nullopt;
     run_loop(worker_, 0, course.supersteps, site, [&](core::Iteration at) {
@@ -536,9 +537,10 @@ class Stencil : public core::Stencil,
     calendar_.count_census();
     if (!owner()) return;
     if (maps_reach(grid_, stint.rules)) owner()->learn_reach(accounts);
-    const std::optional<Recut> recut = recut_by(grid_, holders(), accounts, need);
+    const Census census(grid_, accounts);
+    const std::optional<Recut> recut = recut_by(grid_, holders(), census, need, creep_in_step_);
     timeline::note("census {}", recut.has_value());
-    if (!recut) return;
+    if (!recut) return owner()->aim_groups(census);
     owner()->turn_back(stint.rules, stint.legs.back().end());
     owner()->follow(*recut, holders());
   }
@@ -607,6 +609,7 @@ class Stencil : public core::Stencil,
   core::StateId history_;
   CensusTaker census_{worker_, history_};
   CensusCalendar calendar_;
+  double creep_in_step_ = 0;     // in this advance
   bool lacks_planners_ = false;  // after a save of an earlier release, until a census
   std::vector<core::FieldSpec> fields_;
   std::vector<core::NetworkSpec> networks_;

@@ -77,11 +77,13 @@ struct Fleet {
   }
 
   // Returns whether the next leg jumps.
-  bool take_census(auto report, Need need = Need::kIfItPays) {
+  bool take_census(auto report, Need need = Need::kIfItPays, double creep = 0) {
     std::vector<Account> accounts;
     for (std::size_t team = 0; team < members.size(); ++team)
       accounts.push_back({report(team, move(team).box), move(team).box});
-    const std::optional<Recut> recut = recut_by(kGrid, teams, accounts, need);
+    const Census census(kGrid, accounts);
+    const std::optional<Recut> recut = recut_by(kGrid, teams, census, need, creep);
+    for (Planners& member : members) member.aim_groups(census.loads, census.shares);
     for (std::size_t team = 0; recut && team < members.size(); ++team)
       members[team] = {kGrid, teams, teams.captain(team), kStride, recut->cuts, recut->from};
     return recut.has_value();

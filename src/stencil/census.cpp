@@ -11,7 +11,7 @@ namespace {
 constexpr double kStepsOfGain = 500;
 
 // To send a cell, and to load its constants, takes as long as so many of its steps.
-constexpr double kStepsToMove = 8;
+constexpr double kStepsToMove = 25;
 
 // What a jump costs however little it moves, as the steps that ran ahead are undone.
 constexpr double kStepsForAJump = 20;

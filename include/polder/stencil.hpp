@@ -221,9 +221,11 @@ struct Rules {
   // program may change its kernel. Turn it on where one advance goes on with the rules of the last.
   bool rest_lasts = false;
 
-  // How dear a moving cell of this small block is, from 0 to 64, where an ordinary one is 1. Only
-  // the cuts follow from it, and an advance that has it begins by fitting them. It is asked of a
-  // sample of blocks while no kernel runs. Their cells may be some steps ahead of the slice's.
+  // A guess of how dear a moving cell of this small block is, from 0 to 64, where an ordinary one
+  // is
+  // 1. Only the cuts follow from it, and an advance that has it begins by fitting them. The
+  // kernel's CPU time then corrects it. It is asked of a sample of blocks while no kernel runs.
+  // Their cells may be some steps ahead of the slice's.
   std::function<double(const Slice<N>&)> cost;
 
   // With `settle_before`. This worker's steps from `first` on have been undone, so what was counted
@@ -239,7 +241,7 @@ struct Rules {
   // which may be long, and is for show_progress(). Kernels may run meanwhile.
   std::function<void(Index first)> passes;
 
-  // With a `reach`, a promise for the whole advance: a cell's next value follows from cells beyond
+  // With a `reach`, a promise for the whole advance: a cell's next value follows from fields beyond
   // the stencil's own reach only if it is within that `reach` of a cell for which this is true. It
   // is asked whether a small block has any such cell, and may read only its constants.
   std::function<bool(const Slice<N>&)> reads_far;

@@ -241,18 +241,20 @@ void LegRunner::report_work(const FirstActiveSteps& moving) {
 }
 
 void LegRunner::report_pace() {
-  if (stint_.rules.cost && !report_.box.empty()) {
-    struct Timed {
-      Activity activity;
-      float unit = 0;
-    };
-    const auto [activity, unit] = observe(owner_.worker_, stint_.step, [&] {
-      const LoadReport report = owner_.scales_.report();
-      return Timed{report.activity, report.unit};
-    });
-    report_ = {report_.box, activity, {}, unit};
+  if (!stint_.rules.cost || report_.box.empty()) {
+    report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
+    return;
   }
-  report_.pace = observe(owner_.worker_, stint_.step, [&] { return owner_.meter_.pace(); });
+  struct Timed {
+    Activity activity;
+    Pace pace;
+    float unit = 0;
+  };
+  const auto [activity, pace, unit] = observe(owner_.worker_, stint_.step, [&] {
+    const LoadReport report = owner_.scales_.report();
+    return Timed{report.activity, owner_.meter_.pace(), report.unit};
+  });
+  report_ = {report_.box, activity, pace, unit};
 }
 
 Planners::Post LegRunner::write_post(std::span<const Prospect> prospects) {

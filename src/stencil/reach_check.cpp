@@ -21,9 +21,12 @@ constexpr std::array<Index, 4> kWideMargins{0, 0, 256, 16};
 // Two copies of a slice, with different values beyond the reach.
 class Probe {
  public:
-  Probe(const Grid& grid, const FieldStorage& storage, const core::RawSlice& cells, Index margin)
-      : scratches_{ScratchCells(grid, storage, without_records(cells), {}, margin),
-                   ScratchCells(grid, storage, without_records(cells), kOtherFiller, margin)} {}
+  Probe(const Grid& grid, const ReachMap& map, const FieldStorage& storage,
+        const core::RawSlice& cells, Index margin)
+      : scratches_{ScratchCells(grid, storage, without_records(cells), {}, margin,
+                                map.grid_for(grid, cells.box).reach),
+                   ScratchCells(grid, storage, without_records(cells), kOtherFiller, margin,
+                                map.grid_for(grid, cells.box).reach)} {}
 
   bool overreaches(const Box3& part, const core::RawRules& rules) {
     const auto outcome = [&](std::size_t which) {
@@ -48,9 +51,9 @@ class Probe {
 };
 
 // A read beyond the reach is so along some axis, and shows in a layer one cell thick across that.
-std::optional<Point3> search_all(const Grid& grid, const FieldStorage& storage,
+std::optional<Point3> search_all(const Grid& grid, const ReachMap& map, const FieldStorage& storage,
                                  const core::RawSlice& cells, const core::RawRules& rules) {
-  Probe probe(grid, storage, cells, kWideMargins.at(3 - grid.first_axis));
+  Probe probe(grid, map, storage, cells, kWideMargins.at(3 - grid.first_axis));
   std::optional<Point3> found;
   for (std::size_t axis = grid.first_axis; axis < 3; ++axis) {
     for (Index at = cells.box.begin[axis]; at < cells.box.end[axis] && !found; ++at) {
@@ -81,8 +84,7 @@ std::optional<Point3> find_overreach(const Grid& grid, const ReachMap& map,
     core::RawSlice cell = storage.slice(box_of(at));
     if (!box.covers(grid.origin_of(cell.box, 1)) || !first_steps.any_moves(cell.box, 0)) continue;
     cell.step = step;
-    const Grid local = map.grid_for(grid, cell.box);
-    if (Probe(local, storage, cell, ScratchCells::kUsualMargin).overreaches(cell.box, rules))
+    if (Probe(grid, map, storage, cell, ScratchCells::kUsualMargin).overreaches(cell.box, rules))
       return at;
     ++trials;
   }
@@ -108,9 +110,8 @@ ReachWatch::ReachWatch(const Grid& grid, const ReachMap& map, const FieldStorage
                        const core::RawRules& rules)
     : watched_(rules) {
   watched_.kernel = [&](const core::RawSlice& cells) {
-    const Grid local = map.grid_for(grid, cells.box);
     if (const auto cell =
-            cells.box.empty() ? std::nullopt : search_all(local, storage, cells, rules)) {
+            cells.box.empty() ? std::nullopt : search_all(grid, map, storage, cells, rules)) {
       const std::scoped_lock lock(mutex_);
       if (!overreach_) overreach_ = cell;
     }

@@ -19,8 +19,14 @@ void ScratchCells::for_each_row_of(std::size_t field, const Box3& box, auto visi
 }
 
 ScratchCells::ScratchCells(const Grid& grid, const FieldStorage& storage,
-                           const core::RawSlice& cells, std::byte filler, Index margin)
-    : grid_(grid), storage_(storage), filler_(filler), original_(cells), slice_(cells) {
+                           const core::RawSlice& cells, std::byte filler, Index margin,
+                           std::optional<Index> reach_of_fields)
+    : grid_(grid),
+      grid_of_fields_(grid.with_reach(reach_of_fields.value_or(grid.reach))),
+      storage_(storage),
+      filler_(filler),
+      original_(cells),
+      slice_(cells) {
   const auto with_margin = [&](const Box3& box, Index width) {
     const Point3 by = plus(grid.travel(1), {grid.first_axis == 0 ? width : 0, width, width});
     return grown(box, by, by);
@@ -46,10 +52,11 @@ ScratchCells::ScratchCells(const Grid& grid, const FieldStorage& storage,
 }
 
 void ScratchCells::copy_cells() {
-  const Box3 reached =
-      overlap(grown(slice_.box, grid_.travel(1), grid_.travel(1)), storage_.window());
   for (std::size_t field = 0; field < now_.size(); ++field) {
-    const bool is_record = storage_.fields()[field].kind == core::FieldKind::kRecord;
+    const core::FieldKind kind = storage_.fields()[field].kind;
+    const Point3 reach = (kind == core::FieldKind::kStepped ? grid_of_fields_ : grid_).travel(1);
+    const Box3 reached = overlap(grown(slice_.box, reach, reach), storage_.window());
+    const bool is_record = kind == core::FieldKind::kRecord;
     for_each_row_of(field, is_record ? slice_.box : reached,
                     [&](std::byte* copy, const std::byte* row, std::size_t bytes) {
                       std::memcpy(copy, row, bytes);

@@ -11,8 +11,10 @@ class ScratchCells {
   static constexpr Index kUsualMargin = 4;
 
   // `cells` is a slice of the storage. Every byte beyond its reach is `filler`, for `margin` cells.
+  // Stepped fields may have a shorter reach.
   ScratchCells(const Grid& grid, const FieldStorage& storage, const core::RawSlice& cells,
-               std::byte filler = {}, Index margin = kUsualMargin);
+               std::byte filler = {}, Index margin = kUsualMargin,
+               std::optional<Index> reach_of_fields = {});
 
   void narrow_to(const Box3& part);  // of `cells`, as if it had been made for those alone
 
@@ -28,6 +30,7 @@ class ScratchCells {
   void copy_cells();
 
   const Grid& grid_;
+  Grid grid_of_fields_;
   const FieldStorage& storage_;
   std::byte filler_;
   core::RawSlice original_;

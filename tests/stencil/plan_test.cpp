@@ -8,6 +8,7 @@
 #include "stencil/census.hpp"
 #include "stencil/migration/schedule_of_0_3.hpp"
 #include "stencil/planners.hpp"
+#include "stencil/weighing.hpp"
 #include "stencil/zones.hpp"
 
 namespace polder::stencil {
@@ -189,6 +190,64 @@ TEST(Plan, SendsEachEdgeOneWay) {
     }
   }
   EXPECT_LT(sent, edges * kStride * 11 / 10);
+}
+
+TEST(Plan, SendsWideHalosOnlyNearGroundThatReadsFar) {
+  constexpr Index kSteps = 11;
+  const Box3 canyon{{0, 0, 9000}, {1, 2000, 9100}};
+  ReachMap map(kGrid);
+  core::RawRules rules;
+  rules.reads_far = [&](const core::RawSlice& tile) { return !overlap(tile.box, canyon).empty(); };
+  map.learn(map.survey({.box = kGrid.bounds}, rules));
+  const auto width_at = [&](Index row, Index column) {
+    const Box3 box{{0, row, column}, {1, row + 1000, column + 1000}};
+    const Zones zones(kGrid.with_reach(9), kSteps, &map);
+    Index cells = 0;
+    for (const Box3& flight : zones.manifest(box, shifted(box, {0, 1000, 0})).staircase)
+      cells += overlap(flight, {{0, row + 500, column + 500}, {1, kSide, column + 501}}).size();
+    return cells;
+  };
+  EXPECT_GE(width_at(500, 8500), kSteps * 9 / 2);
+  EXPECT_LE(width_at(500, 7000), kSteps + 1);
+  EXPECT_LE(width_at(1500, 8500), kSteps + 1);  // only its other side crosses the canyon
+}
+
+TEST(Plan, CreepsToACensusWhereAJumpWouldNotPay) {
+  Fleet planners(fleet(3));
+  const auto speed = [](std::size_t team) { return team < 24 ? 0.8F : 1.0F; };
+  const auto report = [&](std::size_t team, const Box3& box) {
+    return wet(box, {speed(team), 0, speed(team)});
+  };
+  EXPECT_FALSE(planners.take_census(report, Need::kIfItPays, kStride));
+  for (int leg = 0; leg < 60; ++leg) {
+    planners.take_legs(1, {0, kStride}, report);
+    planners.expect_tiling();
+  }
+  for (std::size_t team = 0; team < planners.members.size(); ++team) {
+    const double due = static_cast<double>(kGrid.bounds.size()) * speed(team) / (192 - 24 * 0.2);
+    EXPECT_NEAR(static_cast<double>(planners.move(team).box.size()), due, 0.06 * due);
+  }
+}
+
+// The guess is the same everywhere. Each team times tiles of its box, which a lake partly covers.
+TEST(Plan, GivesEachTeamAsMuchOfTheWorkThatItsSweepsHaveTimed) {
+  Fleet planners(fleet(3, 32));
+  const Box3 lake{{0, 3000, 9000}, {1, 30'000, 19'345}};
+  core::RawRules rules;
+  rules.cost = [](const core::RawSlice&) { return 1.0; };
+  planners.fit([&](std::size_t, const Box3& box) {
+    Scales scales(kGrid);
+    scales.weigh({.box = box}, FirstActiveSteps(kGrid), rules);
+    for (const Box3& part : parts_of(kGrid, box)) {
+      for (const Box3& tile : bands_of(part, part.size() / 2))
+        scales.count(tile, tile.size(), PaceMeter::Seconds(work_in(tile, lake, 3e-8, 1e-8)));
+    }
+    return scales.report();
+  });
+  const double due =
+      work_in(kGrid.bounds, lake, 3, 1) / static_cast<double>(planners.members.size());
+  for (std::size_t team = 0; team < planners.members.size(); ++team)
+    EXPECT_LT(work_in(planners.move(team).box, lake, 3, 1), 1.15 * due);
 }
 
 TEST(Plan, SharesTheGridInProportionToTheSpeeds) {

@@ -217,5 +217,30 @@ TEST(Reach, AKernelThatReadsBeyondItFailsInEveryShape) {
   }
 }
 
+// Cells in reach of the first `far_columns` read 4 away, and so do all if the rules lie.
+Program reading_far_in(Index far_columns, bool lies = false) {
+  return [=](Job& job) {
+    constexpr Index kSide = 400;
+    Stencil<2> grid(job, "grid", {kSide, kSide}, 1, {.exchange_every = 8});
+    const auto cells = grid.field<std::uint32_t>();
+    Rules<2> rules{.reach = 4};
+    rules.kernel = [&](const Slice<2>& slice) {
+      slice.set(cells, [&, now = slice.read(cells)](Index y, Index x) {
+        const Index away = (lies || x < far_columns + 4) && y >= 4 ? 4 : 1;
+        return (now(y - away, x) ^ static_cast<std::uint32_t>(y * kSide + x)) * 0x9e3779b9 + 1;
+      });
+    };
+    rules.reads_far = [&](const Slice<2>& slice) { return slice.box().begin[1] < far_columns; };
+    grid.advance(32, rules);
+  };
+}
+
+TEST(Reach, ABrokenPromiseOfWhereItIsUsedFailsInEveryShape) {
+  for (const char* shape : kShapes) {
+    EXPECT_EQ(Hub(shape).run(reading_far_in(40)), "");
+    EXPECT_THAT(Hub(shape).run(reading_far_in(0, true)), HasSubstr("`reads_far` is false"));
+  }
+}
+
 }  // namespace
 }  // namespace polder::testing

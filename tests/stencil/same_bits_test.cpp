@@ -540,6 +540,34 @@ void run_past_a_paused_neighbour(bool settles) {
 TEST(RunningAhead, GoesOnPastASaveWhileANeighbourIsPaused) { run_past_a_paused_neighbour(false); }
 TEST(RunningAhead, DoesSoWithRulesThatSettleToo) { run_past_a_paused_neighbour(true); }
 
+// A stall spreads by one group of teams in each leg. These four groups lie in a row, a superstep
+// has one leg, and no census falls between the 8th and the 16th.
+TEST(RunningAhead, DistantPodsEndSuperstepsWhileATeamStandsStill) {
+  constexpr Index kStall = 20;
+  std::atomic<bool> has_gone_on = false;
+  Hub hub("9x8");
+  hub.save_every.clear();
+  const Program program = [&](Job& job) {
+    Stencil<2> grid(job, "grid", {8, 4608}, 1, {.exchange_every = 2, .access = Access::kClosed});
+    const auto counts = grid.field<Index>();
+    Rules<2> rules{.undo = [](Index) {}};
+    rules.kernel = [&, rank = job.rank()](const Slice<2>& slice) {
+      if (rank == 0 && slice.step() >= kStall) has_gone_on.wait(false);
+      slice.set(counts, [now = slice.read(counts)](Index y, Index x) { return now(y, x) + 1; });
+    };
+    rules.settle_before = [&](const Step& step, Index end) {
+      if (step.rank() == 71 && end == kStall + 4 && !has_gone_on.exchange(true))
+        has_gone_on.notify_all();
+    };
+    grid.advance(kStall + 6, rules);
+    for (const Step& step : job.once()) {
+      const Slice<2> own = grid.own(step);
+      own.for_each_cell([&](Index y, Index x) { ASSERT_EQ(own.read(counts)(y, x), kStall + 6); });
+    }
+  };
+  EXPECT_EQ(hub.run(program), "");
+}
+
 class OtherSeats : public SameBits {};
 
 // Each resume starts a few supersteps after the last, so some start while the cells change hands.

@@ -62,7 +62,7 @@ Running ahead past more than one superstep would end this trade-off, but needs a
 
 ## A reach for each box: designed, not built
 
-The model bounds its gain, with a reach of 1 everywhere. On `coast`, two seeds:
+It has since been [built in another way](stencil-reach-map.md). The model bounds its gain, with a reach of 1 everywhere. On `coast`, two seeds:
 
 | | calm, s | with one crash |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Cuts from a census of the work
 
-This replaces the upper tiers of [the planners' tree](stencil-running-ahead.md), and its jumps by the clock.
+This replaces the upper tiers of [the planners' tree](stencil-running-ahead.md), and its jumps by the clock. [Timed costs](stencil-timed-costs.md) have since changed it.
 
 ## The problem
 

@@ -145,7 +145,7 @@ class Fleet {
     calendar_.count_census();
     std::vector<Account> accounts;
     for (const Member& member : members_) accounts.push_back({member.report, member.box()});
-    const Census census(grid_, accounts);
+    const Census census(grid_, accounts, world_.knows_cost());
     const std::optional<Recut> recut =
         recut_by(grid_, teams_, census, Need::kIfItPays,
                  schedule_.creep_in_step(options_.reach, reach_of_cuts_));

@@ -27,13 +27,13 @@ struct Options {
 
   bool is_wet = false;
   double sea_cost = 2.1;
-  double deep_cost = 5;
-  double guessed_sea_cost = 1;  // these two by the rules
-  double guessed_deep_cost = 3.25;
+  double deep_cost = 6;
+  double guessed_sea_cost = 2.1;  // these two by the rules
+  double guessed_deep_cost = 7;
   double drift = 0.3;  // of the showers, in cells a step
 
-  double fastest_ns = 5;
-  double slowest_ns = 7.5;
+  double fastest_ns = 4;
+  double slowest_ns = 6;
   double laggards = 0.03;  // the share of machines that take twice as long again
   double slowdown = 1.2;   // for half of the time
   double spell = 2;

@@ -19,13 +19,19 @@ constexpr double kStepsForAJump = 20;
 // The planners soon mend a team whose work is up to so many times its due.
 constexpr double kMendedInGroup = 1.3;
 
+// Timed costs take a slow processor for dear ground, so a jump would not mend that team.
+constexpr double kMendedWithCosts = 2.5;
+
 double sum(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
 
 // The work for each share, of the team or group that holds up all.
-double heaviest(const Teams& teams, std::span<const double> works, std::span<const double> shares) {
+double heaviest(const Teams& teams, const Census& census) {
+  const std::span works = census.works;
+  const std::span shares = census.shares;
+  const double mended = census.has_costs ? kMendedWithCosts : kMendedInGroup;
   double most = 0;
   for (std::size_t team = 0; team < teams.count(); ++team)
-    most = std::max(most, works[team] / shares[team] / kMendedInGroup);
+    most = std::max(most, works[team] / shares[team] / mended);
   const std::vector<std::size_t> starts = starts_of_groups(teams);
   for (std::size_t at = 1; at < starts.size(); ++at) {
     const std::size_t count = starts[at] - starts[at - 1];
@@ -52,7 +58,8 @@ double steps_of_gain(const Grid& grid, const Teams& teams, const Census& census,
 
 }  // namespace
 
-Census::Census(const Grid& grid, std::span<const Account> accounts) {
+Census::Census(const Grid& grid, std::span<const Account> accounts, bool are_costs_timed)
+    : has_costs(are_costs_timed) {
   std::vector<LoadReport> reports;
   for (const Account& account : accounts) {
     reports.push_back(account.report);
@@ -69,15 +76,17 @@ Census::Census(const Grid& grid, std::span<const Account> accounts) {
 
 std::optional<Recut> recut_by(const Grid& grid, const Teams& teams, const Census& census, Need need,
                               double creep) {
-  const auto& [loads, from, works, shares] = census;
+  const auto& [loads, from, works, shares, has_costs] = census;
   const double due = sum(works) / sum(shares);
-  const double excess = heaviest(teams, works, shares) - due;
+  const double excess = heaviest(teams, census) - due;
   if (need == Need::kIfItPays && excess * kStepsOfGain <= due * kStepsForAJump) return std::nullopt;
   const double gain = excess * steps_of_gain(grid, teams, census, creep) - due * kStepsForAJump;
   if (need == Need::kIfItPays && gain <= 0) return std::nullopt;
 
   Recut recut{from, Cuts::between(grid, teams, from)};
-  recut.cuts.aim(grid.bounds, loads, shares, Cuts::Axes::kMayTurn);
+  // An old axis would cut dear ground into thin strips, whose halos cost more than their cells.
+  recut.cuts.aim(grid.bounds, loads, shares,
+                 has_costs ? Cuts::Axes::kTurnFreely : Cuts::Axes::kMayTurn);
   recut.cuts.jump();
   if (need == Need::kIfItPays && gain <= most_cells_gained(grid, recut) * kStepsToMove)
     return std::nullopt;

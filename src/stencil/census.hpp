@@ -27,12 +27,13 @@ struct Recut {
 enum class Need : bool { kIfItPays, kAlways };
 
 struct Census {
-  Census(const Grid& grid, std::span<const Account> accounts);
+  Census(const Grid& grid, std::span<const Account> accounts, bool are_costs_timed = false);
 
   std::vector<Load> loads;
   std::vector<Box3> boxes;  // these three by team
   std::vector<double> works;
   std::vector<double> shares;
+  bool has_costs;
 };
 
 // Without a jump, a cut moves by at most `creep` cells in a step.

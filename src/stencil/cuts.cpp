@@ -178,10 +178,10 @@ Cuts::Cut Cuts::place(const Box3& box, std::span<const Load> loads, double share
                       Axes axes) const {
   Profiles profiles;
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    if (axes == Axes::kMayTurn || axis == old.axis)
-      profiles.at(axis) = work_before(box, axis, loads);
+    if (axes != Axes::kStay || axis == old.axis) profiles.at(axis) = work_before(box, axis, loads);
   }
-  const std::size_t axis = axes == Axes::kStay ? old.axis : choose_axis(profiles, old);
+  const std::size_t axis =
+      axes == Axes::kStay ? old.axis : choose_axis(profiles, axes == Axes::kMayTurn ? old : Cut{});
   const std::vector<double>& work = profiles.at(axis);
   const double due = work.back() * share;
   const auto error = [&](double before) { return std::abs(before - due); };

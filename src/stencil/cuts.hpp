@@ -43,7 +43,7 @@ class Cuts {
   static Cuts equal(const Grid& grid, const Teams& teams);
   static Cuts between(const Grid& grid, const Teams& teams, std::vector<Box3> boxes);
 
-  enum class Axes : bool { kStay, kMayTurn };
+  enum class Axes : std::uint8_t { kStay, kMayTurn, kTurnFreely };
 
   // Aims at work in proportion to each part's share. If the axes stay, so does an aim that is
   // nearly right.

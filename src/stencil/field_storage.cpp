@@ -13,6 +13,7 @@ constexpr Index kAlignedCells = 16;
 constexpr Index kPaddingCells = 64;  // for vector loads, whatever the element's size
 
 // A window has room to move by one part in so many, before its rows must be laid out anew.
+// Along the first axis it has more, since that takes only addresses.
 constexpr Index kRoomShare = 12;
 
 // They are also laid out anew once they take one part in so many more than they then would.
@@ -59,7 +60,7 @@ Index FieldStorage::Frame::span_of(const Box3& window) const {
 
 FieldStorage::Frame FieldStorage::frame_for(const Box3& window) const {
   const auto room = [&](std::size_t axis) {
-    return may_move_ ? window.extent(axis) / kRoomShare * (axis == grid_.first_axis ? 2 : 1) : 0;
+    return may_move_ ? window.extent(axis) / (axis == grid_.first_axis ? 2 : kRoomShare) : 0;
   };
   core::Addressing at{window.begin};
   at.corner[grid_.first_axis] -= room(grid_.first_axis) / 2;

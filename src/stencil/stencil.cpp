@@ -537,7 +537,7 @@ class Stencil : public core::Stencil,
     calendar_.count_census();
     if (!owner()) return;
     if (maps_reach(grid_, stint.rules)) owner()->learn_reach(accounts);
-    const Census census(grid_, accounts);
+    const Census census(grid_, accounts, static_cast<bool>(stint.rules.cost));
     const std::optional<Recut> recut = recut_by(grid_, holders(), census, need, creep_in_step_);
     timeline::note("census {}", recut.has_value());
     if (!recut) return owner()->aim_groups(census);

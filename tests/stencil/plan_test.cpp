@@ -84,7 +84,8 @@ struct Fleet {
       accounts.push_back({report(team, move(team).box), move(team).box});
     const Census census(kGrid, accounts);
     const std::optional<Recut> recut = recut_by(kGrid, teams, census, need, creep);
-    for (Planners& member : members) member.aim_groups(census.loads, census.shares);
+    for (std::size_t team = 0; !recut && team < members.size(); ++team)
+      members[team].aim_groups(census.loads, census.shares);
     for (std::size_t team = 0; recut && team < members.size(); ++team)
       members[team] = {kGrid, teams, teams.captain(team), kStride, recut->cuts, recut->from};
     return recut.has_value();

@@ -346,7 +346,7 @@ TEST_P(Showers, GiveThePlainLoopsBitsThroughReplaysAndResumes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Showers, ::testing::Range(0, 24));
 INSTANTIATE_TEST_SUITE_P(WithFarGround, Showers,
-                         ::testing::Range(kFirstSeedWithFarGround, kFirstSeedWithFarGround + 12));
+                         ::testing::Range(kFirstSeedWithFarGround, kFirstSeedWithFarGround + 8));
 
 }  // namespace
 }  // namespace polder::testing

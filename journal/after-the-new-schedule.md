@@ -7,7 +7,7 @@ The design entries tell each decision. This one has what was missed across them,
 Nine known ways to a wrong file or forecast were mended before any work on speed: [shared logs](shared-logs.md), [cut logs](looks-cut-nothing.md), [missing notes](missing-notes.md), [static tools](static-tools.md), [missing mounts](missing-mounts.md), a resumed run's [old notes](going-back.md), [damaged results](foreign-changes.md), [ponds behind NODATA](flood-gaps-in-the-terrain.md) and [closed channels](flood-weirs-and-breaches.md).
 Mending them found more, which were mended too. Some others were known only from reading when the speed work began, and two of those proved real.
 
-Two more were found afterwards, and [are open](../docs/known-issues.md#wrong-answers):
+Two more were found afterwards, and have since been mended ([the first](record-before-change.md)):
 
 | what | the likely mend |
 |---|---|

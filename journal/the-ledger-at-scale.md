@@ -13,6 +13,8 @@ With 4,096 agents on 456 hosts of one core, `coast` [evicted 18 live machines an
 | 118 | They give up, start again as spares, and so delete the store. The job is calm by then, and steps |
 | 123, 183 | Machines read new inputs, and halt the job a cut-off later |
 
+The evicted were the three keepers, nine envoys, two spares in envoys' pods, and four agents on the host of a keeper or an envoy. None was a leader.
+
 So **the halt came from a timer**, and not from the overload, which had ended by itself.
 
 A keeper's late turns held little work: 101 ms in one of 5.6 s. So it had a fiftieth of the core. Each agent of the benchmark has a session of its own, and the kernel shares a core among sessions first.

@@ -83,8 +83,7 @@ class Schedule : Observer {
       trace_.say(victim.member().name, fmt::format("FAULT: {}", name_of(kind)));
       ++coverage_[fmt::format("fault: {}", name_of(kind))];
       progress_.allow_more_time();
-      if (kind == FaultKind::kStorageStall)
-        progress_.allow_for_a_stall(victim.host().disk.hung_until);
+      if (kind == FaultKind::kStorageStall) progress_.note_stall_of_storage();
       if (!hits_machines_singly(kind)) stalls_.excuse();
       was_faulted_ = true;
       has_sickened_a_disk_ |= kind == FaultKind::kSickMachine && victim.host().disk.full;

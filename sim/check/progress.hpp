@@ -12,8 +12,7 @@ class ProgressCheck : public Observer {
 
   void allow_more_time() { deadline_ = world_.clock.now() + kLongestStandstill; }
 
-  // The job rightly waits until a cut-off after it, and one that misses the halt for another.
-  void allow_for_a_stall(Time until) { excused_until_ = until + 2 * world_.settings.cut_off + 2s; }
+  void note_stall_of_storage() { has_stalled_ = true; }
 
   void require_progress() {
     if (world_.clock.now() <= std::max(deadline_, excused_until_)) return;
@@ -23,6 +22,8 @@ class ProgressCheck : public Observer {
   void on_run() override {
     furthest_.clear();
     used_dead_disks_.clear();
+    has_stalled_ = false;
+    excused_until_ = {};
     allow_more_time();
   }
 
@@ -30,6 +31,14 @@ class ProgressCheck : public Observer {
   void on_use_of_a_dead_disk(const Host& host) override {
     if (used_dead_disks_.insert(host.number).second)
       deadline_ = std::max(deadline_, world_.clock.now() + std::chrono::seconds(31));
+  }
+
+  // A stall may put the run's halt off until just before the limit. A machine that misses the halt
+  // then ends by itself, a cut-off later.
+  void on_effect(Agent&, Effect& effect) override {
+    const auto* note = std::get_if<effect::Note>(&effect);
+    if (note && note->kind == "halt" && std::exchange(has_stalled_, false))
+      excused_until_ = world_.clock.now() + world_.settings.cut_off + 2s;
   }
 
   void on_input(Agent&, Input& input) override {
@@ -48,6 +57,7 @@ class ProgressCheck : public Observer {
   std::map<Rank, std::uint64_t> furthest_;
   std::set<std::size_t> used_dead_disks_;
   Time deadline_;
+  bool has_stalled_ = false;  // in this run, and before its halt
   Time excused_until_;
 };
 

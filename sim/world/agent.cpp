@@ -37,6 +37,7 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
   if (host.disk.full || host.disk.is_dead || host.ailment != Ailment::kNone)
     strike();  // the fault outlasts the agent that it hit
   inbox_.emplace_back(input::Probed{host.probe_time});
+  if (world.network.crowding) inbox_.emplace_back(input::Starved{});
   after(0s, [this] { tick(); });
 }
 

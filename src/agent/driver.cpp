@@ -341,6 +341,7 @@ void Driver::await_turn(Time due) {
 
 void Driver::watch_turn() {
   if (exit_began_ || options_.settings.machines <= kMostMachinesWithoutTurnWatch) return;
+  if (core_watch_.is_starved(clock())) on_input(input::Starved{});
   if (auto note = turn_watch_.begin_turn(clock() - turn_.expiry(), thread_cpu_time()))
     reporter_.record(std::move(*note), self_.member.name);
 }

@@ -10,6 +10,7 @@
 #include "agent/output/cause_files.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/results/recorder.hpp"
+#include "agent/watches/core_watch.hpp"
 #include "agent/watches/memory_watch.hpp"
 #include "agent/watches/store_examiner.hpp"
 #include "agent/watches/turn_watch.hpp"
@@ -109,6 +110,7 @@ class Driver {
   BusyWait busy_wait_{loop_, workers_};
   MemoryWatch memory_watch_{arena_, workers_, reporter_, self_.member.name};
   StoreExaminer store_examiner_;
+  CoreWatch core_watch_;
   TurnWatch turn_watch_{options_.settings.dead_after / 2};
   std::optional<Network> network_;
   std::optional<NetworkFaultFilter> network_faults_;  // only in a drill

@@ -40,6 +40,8 @@ struct Context {
   // decides nothing for the whole job until the present has had time to reach it.
   Time dazed_until = now;
 
+  Time starved_until = now;  // a while after it was last input::Starved
+
   std::vector<Effect> effects;
   Post post{self, now, effects, bundle_beat(seating)};
   Router router{*this};

@@ -145,6 +145,9 @@ struct Probed {
   ProbeTime probe_time{};
 };
 
+// The agent has had to queue for a core for a tenth of the last second.
+struct Starved {};
+
 // The private memory of one seat's workers, in steps so coarse that a change is worth telling.
 struct Weighed {
   std::uint64_t bytes = 0;
@@ -173,7 +176,7 @@ using Input =
                  input::Printed, input::PrintFailed, input::Probed, input::Weighed,
                  input::StopAsked, input::FinishNoted, input::DrainAsked, input::Flowing,
                  input::Stalled, input::MustGoBack, input::ResultsDelivered, input::EntrySet,
-                 input::FileChanged, input::DiskStands, input::ShortOfMemory>;
+                 input::FileChanged, input::DiskStands, input::Starved, input::ShortOfMemory>;
 
 namespace effect {
 

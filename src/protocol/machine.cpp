@@ -34,6 +34,8 @@ constexpr Duration kLongestTurn = 100ms;
 // What follows from news, such as passing it on, may be held back for a few milliseconds.
 constexpr Duration kAlertAfterNews = 10ms;
 
+constexpr Duration kMemoryOfStarving = 60s;
+
 constexpr Duration kDaze = 3 * kHeartbeat;
 
 }  // namespace
@@ -203,6 +205,7 @@ void Machine::Parts::handle(Input input, Time now) {
             pod_member_->image_store().release(delivered.point);
           },
           [&](input::Probed& probed) { context_.post.set_probe_time(probed.probe_time); },
+          [&](input::Starved&) { context_.starved_until = context_.now + kMemoryOfStarving; },
           [&](input::Weighed& weighed) {
             context_.decisions.merge({.seat_memory_bytes = weighed.bytes});
           },

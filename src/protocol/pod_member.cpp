@@ -595,8 +595,8 @@ void PodMember::change_view_if_needed() {
   const Save& base = orders_.standing.base;
   if (is_leaving()) return;
   if (term_->has_orders && orders_.standing.released) view_changer.release_former_members();
-  const std::vector<Member> lost =
-      term_->failure_detector.think(position() == context_.directory.origin(pod_).position);
+  const bool is_starting = !term_->has_orders || position() == orders_.standing.start->position;
+  const std::vector<Member> lost = term_->failure_detector.think(is_starting);
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
     if (context_.settings.protect)

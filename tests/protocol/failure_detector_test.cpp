@@ -122,10 +122,11 @@ TEST_F(InALargeFleet, TheDeputiesAreInOtherRacksThanTheirLeader) {
 }
 
 // m0 leads a pod of 64. All but m40 speak, and every witness agrees.
-Duration time_to_convict_in_a_ring(ViewNumber number, std::optional<Duration> tip,
-                                   bool is_starting) {
+Duration time_to_convict_in_a_ring(std::optional<Duration> tip, bool is_starting = false,
+                                   bool is_starved = false) {
   Context context({.shape = Shape::parse("64"), .machines = 64}, machine(0), Time{} + 1h, heap());
-  PodView view{.number = number};
+  if (is_starved) context.starved_until = context.now + 1min;
+  PodView view;
   for (int other = 0; other < 64; ++other) view.seats.push_back(machine(other));
   context.roster.emplace(context.seating, std::vector{view});
   const Ring ring(context, Pod{0});
@@ -144,14 +145,15 @@ Duration time_to_convict_in_a_ring(ViewNumber number, std::optional<Duration> ti
 }
 
 TEST(InARing, ATipSparesTheLeaderTheWaitForAReportButNotTheLimit) {
-  EXPECT_EQ(time_to_convict_in_a_ring({}, std::nullopt, false), 540ms + 700ms);
-  EXPECT_EQ(time_to_convict_in_a_ring({}, 400ms, false), 800ms);
-  EXPECT_EQ(time_to_convict_in_a_ring({}, 10ms, false), 700ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(std::nullopt), 740ms + 700ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(400ms), 800ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(10ms), 700ms);
 }
 
-TEST(InARing, OnlyTheFirstStartGetsLonger) {
-  EXPECT_EQ(time_to_convict_in_a_ring({}, 400ms, true), 2800ms);
-  EXPECT_EQ(time_to_convict_in_a_ring(ViewNumber{1}, 400ms, true), 800ms);
+TEST(InARing, OnlyAStartOnStarvedHostsGetsLonger) {
+  EXPECT_EQ(time_to_convict_in_a_ring(400ms, true, true), 2800ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(400ms, false, true), 800ms);
+  EXPECT_EQ(time_to_convict_in_a_ring(400ms, true, false), 800ms);
 }
 
 // The machines that m1 calls on while it suspects its leader, and hears only `living`.

@@ -406,7 +406,7 @@ TEST_F(OneMachine, WaitsForObservedValuesAsLongAsTheyAreComing) {
 }
 
 // As the leader of pod 1, whose members have all that they should.
-TEST_F(OneMachine, NoticesIfItsWaitForCausesNeverReachesTheRoot) {
+TEST_F(OneMachine, NoticesIfItsWaitForCausesNeverReachesItsLeader) {
   Context context{{.shape = Shape::parse("2x3"), .machines = 6}, machine(5), {}, heap()};
   Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {origin_, origin_}};
   context.directory.begin(plan);
@@ -417,6 +417,27 @@ TEST_F(OneMachine, NoticesIfItsWaitForCausesNeverReachesTheRoot) {
   Causes causes(context, Pod{1}, observations, workers);
   causes.take(Rank{5}, from_worker::AwaitCauses{origin_.position});
   for (; context.now < Time{3s}; context.now += kHeartbeat) causes.think();
+  EXPECT_EQ(context.post.unanswered_for(2s), std::vector{machine(3).id});
+}
+
+TEST_F(OneMachine, AsksTheRootForCausesOnceForItsWholePodAndNoticesIfThatIsInVain) {
+  Context context{{.shape = Shape::parse("2x3"), .machines = 6}, machine(3), {}, heap()};
+  Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {origin_, origin_}};
+  context.directory.begin(plan);
+  context.plan = plan;
+  CauseCollector collector(context, Pod{1});
+  const auto receivers = [&] {
+    std::string addresses;
+    for (const Effect& effect : std::exchange(context.effects, {}))
+      addresses += std::get<effect::Transmit>(effect).address;
+    return addresses;
+  };
+  collector.take(machine(4), cause::Await{Pod{1}, 7});
+  collector.take(machine(5), cause::Await{Pod{1}, 9});
+  EXPECT_EQ(receivers(), machine(0).address);
+  collector.take(cause::Synced{8});
+  EXPECT_EQ(receivers(), machine(4).address + machine(0).address);
+  for (; context.now < Time{3s}; context.now += kHeartbeat) collector.think();
   EXPECT_EQ(context.post.unanswered_for(2s), std::vector{machine(0).id});
 }
 

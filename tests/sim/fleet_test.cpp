@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "model/codec.hpp"
 #include "protocol/membership/roster.hpp"
+#include "protocol/messages/keys.hpp"
 #include "scale/fleet.hpp"
 #include "scale/ring_worker.hpp"
 #include "scale/roles.hpp"
@@ -40,6 +42,48 @@ TEST(CrowdedHosts, AreProtectedSoonAfterACrashInEveryPod) {
   EXPECT_EQ(report.evicted_alive, 0);
   EXPECT_THAT(report.restarts, testing::SizeIs(4));
   EXPECT_THAT(report.all_protected, testing::Optional(testing::Lt(10s)));
+}
+
+// Some members of a pod of 64 crash at once, a pair of partners among them.
+class CrashesInARing : public testing::TestWithParam<std::uint64_t>, protected Observer {
+ protected:
+  void on_commit(const StoreEntry& entry) override {
+    if (!keys::is_view(entry.key)) return;
+    for (const Member& member : decode<PodView>(entry.value).evicted) evicted_.insert(member.id);
+  }
+
+  std::set<MachineId> evicted_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashesInARing, testing::Range<std::uint64_t>(0, 16));
+
+TEST_P(CrashesInARing, AreAllNoticedWithinASecond) {
+  const bool is_starting = GetParam() % 2 == 0;
+  World world(GetParam(), {.shape = {{1, 64}}, .machines = 64},
+              {.worker_start = is_starting ? 60s : 10ms, .round = 500ms},
+              [](Port& port) { run_ring_worker(port, Audience::kNeighbours); });
+  world.observers = {this};
+  for (std::size_t host = 0; host < 64; ++host) world.add_host(fmt::format("d{}", host));
+  boot_all(world);
+  const auto run_for = [&](Duration span) {
+    world.clock.after(span, [] {});
+    for (const Time end = world.clock.now() + span; world.clock.now() < end;) world.clock.step();
+  };
+  run_for(world.random.between(2s, 3s));
+
+  const std::vector<Member> seats = pods_of(world).at(0).view.seats;
+  const std::size_t first = 3 + world.random.below(24);  // so it is no officer and no keeper
+  std::set<std::size_t> places{first, first + 32};
+  for (std::size_t more = GetParam() / 2 % 4; more > 0; --more) {
+    const std::size_t place = 3 + world.random.below(56);
+    if (place % 32 != first + 1) places.insert(place);
+  }
+  std::set<MachineId> victims;
+  for (const std::size_t place : places) {
+    victims.insert(seats.at(place).id);
+    world.crash(world.agent(seats.at(place).id).host(), false);
+  }
+  run_for(1s);
+  EXPECT_EQ(evicted_, victims);
 }
 
 // Two pods of 24 with no spare, whose steps take about 4 ms.

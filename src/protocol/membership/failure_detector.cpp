@@ -15,8 +15,15 @@ constexpr Duration kLapse = 4 * kHeartbeat;
 constexpr Duration kStartUpGrace = 10s;
 constexpr int kWakeTimesAtStartUp = 3;
 
-// A large job's hosts are busiest while all its workers start, and there is no work to lose yet.
+// Hosts that are short of cores are busiest while all of a pod's workers start. An eviction would
+// only start them again.
 constexpr Duration kLeniencyAtStart = 2s;
+
+// A report that is just due would otherwise convict a machine sooner than its guardians could.
+constexpr Duration kGraceForAReport = 200ms;
+
+// Guardians notice one crash of several machines up to a pulse apart. One view serves all.
+constexpr Duration kLongestGathering = 200ms;
 
 // A leader that misses more reports than this, of which no guardian knows, has most likely fallen
 // behind. Trials would put it further behind, so they wait.
@@ -97,7 +104,7 @@ Duration FailureDetector::silence(const Member& member) const {
   const std::optional<Time> heard = context_.post.last_heard(member.id);
   const bool is_awake = heard && *heard + 2 * kKeepAwake > began_;
   const Time since = is_awake ? std::max(*heard, began_) : began_ + grace_for_first_word();
-  Time due = since + ring_.slack(member.id);
+  Time due = since + ring_.slack(member.id) + (ring_.includes(member.id) ? kGraceForAReport : 0s);
   if (const auto tip = tips_.find(member.id); tip != tips_.end() && tip->second > since)
     due = std::clamp(silent_since_by(tip->second), since, due);
   return context_.now - due - reserve_ - leniency_;
@@ -124,7 +131,8 @@ bool FailureDetector::is_at_ease() const {
 
 std::vector<Member> FailureDetector::think(bool is_starting) {
   const PodView& view = context_.roster->view(pod_);
-  leniency_ = is_starting && has_ring(view) && view.number == ViewNumber{} ? kLeniencyAtStart : 0s;
+  const bool is_starved = context_.now < context_.starved_until;
+  leniency_ = is_starting && has_ring(view) && is_starved ? kLeniencyAtStart : 0s;
   keep_links_awake();
   const auto is_only_late = [&](const Member& member) {
     return ring_.includes(member.id) && !has_tip(member.id) && !context_.post.is_gone(member.id) &&
@@ -145,11 +153,9 @@ std::vector<Member> FailureDetector::think(bool is_starting) {
     const std::vector<Member> companions = try_companions();
     if (!convicted.empty()) convicted.insert(convicted.end(), companions.begin(), companions.end());
   }
-  // A ring's guardians notice one crash of several machines at different times. One view serves
-  // all.
   const bool are_more_to_come =
       has_ring(view) && !convicted.empty() && convicted.size() < cases_.size();
-  if (are_more_to_come && gathering_.held(context_.now, true) < kTrial) return {};
+  if (are_more_to_come && gathering_.held(context_.now, true) < kLongestGathering) return {};
   if (convicted.empty()) gathering_ = {};
   return convicted;
 }

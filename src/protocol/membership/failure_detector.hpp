@@ -17,7 +17,7 @@ class FailureDetector {
  public:
   FailureDetector(Context& context, Pod pod, const Ring& ring);
 
-  // The machines that should be evicted. `is_starting` until all workers have begun their rounds.
+  // The machines that should be evicted. `is_starting` until this view's workers all have a round.
   std::vector<Member> think(bool is_starting = false);
   std::vector<Member> suspects() const;
   // Whether nobody's silence can become suspicious within a turn at ease.

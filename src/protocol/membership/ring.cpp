@@ -9,15 +9,23 @@ namespace {
 constexpr Duration kGapForEachSeat = 10ms;
 constexpr Duration kLongestGap = 640ms;
 
-constexpr Duration kPulseGap = 2 * kHeartbeat;
+// Three turns at ease, even if the third comes a moment early.
+constexpr Duration kPulseGap = 3 * kTurnAtEase - 10ms;
+constexpr Duration kGapBetweenTips = 2 * kHeartbeat;
 
-// The holder of its copies is far from it and in another domain. So a crash that the pod can
-// survive leaves the guardians of all its victims.
-const Member& guardian_of(const Context& context, Pod pod, const Member& ward) {
+// The holder of its copies is far from it and in another domain, but guards it in return. With the
+// next machine as well, the loss of both is noticed as soon as that of one.
+std::vector<Member> guardians_of(const Context& context, Pod pod, const Member& ward) {
   const std::vector<Member>& seats = context.roster->view(pod).seats;
   const std::size_t place = std::ranges::find(seats, ward.id, &Member::id) - seats.begin();
-  const Member& partner = context.roster->partner(context.seating.seats(pod).first + place);
-  return partner.id != ward.id ? partner : seats[(place + seats.size() / 2) % seats.size()];
+  std::vector<Member> guardians;
+  const auto add = [&](const Member& machine) {
+    if (machine.id != ward.id && !includes(guardians, machine.id)) guardians.push_back(machine);
+  };
+  add(context.roster->partner(context.seating.seats(pod).first + place));
+  for (std::size_t ahead = 1; ahead < seats.size() && guardians.size() < 2; ++ahead)
+    add(seats[(place + ahead) % seats.size()]);
+  return guardians;
 }
 
 }  // namespace
@@ -35,11 +43,10 @@ Ring::Ring(Context& context, Pod pod)
   // The deputies have guardians too, in case one is lost along with the leader.
   for (std::size_t place = 1; place < machines.size(); ++place) {
     const Member& ward = machines[place];
-    const Member& guardian = guardian_of(context, pod, ward);
-    if (guardian.id == ward.id) continue;
+    std::vector<Member> guardians = guardians_of(context, pod, ward);
     if (place > kDeputies) members_.insert(ward.id);
-    if (guardian.id == context.self.id) wards_.push_back(ward);
-    if (ward.id == context.self.id) guardian_ = guardian;
+    if (polder::includes(guardians, context.self.id)) wards_.push_back(ward);
+    if (ward.id == context.self.id) guardians_ = std::move(guardians);
   }
 }
 
@@ -52,12 +59,11 @@ bool Ring::is_overdue(const Member& ward, Duration from_now) const {
 }
 
 void Ring::think() {
-  if (guardian_ && pulsing_.allows(context_.now_with_pauses(), kPulseGap))
-    context_.post.send(*guardian_, Pulse{});
-  const auto is_due = [&](const Member& ward) { return is_overdue(ward, {}); };
-  if (std::ranges::none_of(wards_, is_due) || !tipping_.allows(context_.now, kPulseGap)) return;
+  if (pulsing_.allows(context_.now_with_pauses(), kPulseGap)) {
+    for (const Member& guardian : guardians_) context_.post.send(guardian, Pulse{});
+  }
   for (const Member& ward : wards_) {
-    if (!is_due(ward)) continue;
+    if (!is_overdue(ward, {}) || !tipping_[ward.id].allows(context_.now, kGapBetweenTips)) continue;
     for (const Member& officer : officers_) {
       if (officer.id != ward.id) context_.post.send(officer, Overdue{ward.id});
     }

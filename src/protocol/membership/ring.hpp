@@ -1,7 +1,7 @@
 // A leader that heard all members of a large pod at every heartbeat would be the first to fall
 // behind, and be evicted for it. So there only the deputies report that often. The others form a
-// ring: they report news at once and the rest now and then, and each pulses a guardian, which tells
-// the officers if that stops. See journal/storm-of-leaders.md.
+// ring: they report news at once and the rest now and then, and each pulses two guardians, which
+// tell the officers if that stops. See journal/storm-of-leaders.md.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -49,10 +49,10 @@ class Ring {
   Time began_;
   std::vector<Member> officers_;
   std::set<MachineId> members_;
-  std::optional<Member> guardian_;
+  std::vector<Member> guardians_;
   std::vector<Member> wards_;
   Throttle pulsing_;
-  Throttle tipping_;
+  std::map<MachineId, Throttle> tipping_;
 };
 
 }  // namespace polder

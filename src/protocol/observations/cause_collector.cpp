@@ -68,6 +68,33 @@ void CauseCollector::take(const Contact& from, const cause::OfSeats& answer) {
   send_cause(context_, context_.self, {cause::OfPod{pod_, std::move(all)}});
 }
 
+void CauseCollector::take(const Contact& from, const cause::Await& await) {
+  if (await.pod != pod_) return;
+  waiters_[from.id] = {from, await.until, context_.now};
+  think();
+}
+
+void CauseCollector::take(const cause::Synced& synced) {
+  std::erase_if(waiters_, [&](const auto& one) {
+    if (one.second.until > synced.until) return false;
+    if (one.first != context_.self.id) send_cause(context_, one.second.machine, {synced});
+    return true;
+  });
+  think();
+}
+
+void CauseCollector::think() {
+  std::erase_if(waiters_,
+                [&](const auto& one) { return context_.now - one.second.heard > kWaiterGone; });
+  std::optional<std::uint64_t> least;
+  for (const auto& [id, waiter] : waiters_)
+    least = std::min(least.value_or(waiter.until), waiter.until);
+  if (std::exchange(awaited_, least) != least) asking_.note_answer();
+  if (least && asking_.is_due(context_.now))
+    context_.post.ask(context_.roster->leader(Pod{0}),
+                      CauseMessage{cause::Await{pod_, *least, true}});
+}
+
 void CauseCollector::pass_up(CauseMessage answer) {
   const Pod parent = tree_neighbours(pod_, context_.settings.shape).front();
   send_cause(context_, context_.roster->leader(parent), std::move(answer));

@@ -1,5 +1,5 @@
 // A leader's part in a poll for causes, for one view: it passes the question on, and joins its
-// machines' answers into the pod's.
+// machines' answers into the pod's. It also asks the root for those of them whose workers wait.
 #pragma once
 
 #include "protocol/observations/cause_post.hpp"
@@ -14,7 +14,17 @@ class CauseCollector {
   void take(const Contact& from, const cause::OfSeats& answer);
   void pass_up(CauseMessage answer);
 
+  void take(const Contact& from, const cause::Await& await);
+  void take(const cause::Synced& synced);
+  void think();
+
  private:
+  struct Waiter {
+    Contact machine;
+    std::uint64_t until = 0;
+    Time heard;
+  };
+
   Context& context_;
   Pod pod_;
   ViewNumber view_;
@@ -23,6 +33,9 @@ class CauseCollector {
   std::set<MachineId> silent_;                 // in this poll
   cause::PollPods::Want want_;                 // of the last poll
   std::optional<cause::PollPods::Want> answered_at_length_;
+  std::map<MachineId, Waiter> waiters_;
+  std::optional<std::uint64_t> awaited_;  // of the root
+  Reminder asking_;
 };
 
 }  // namespace polder

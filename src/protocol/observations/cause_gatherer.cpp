@@ -10,9 +10,6 @@ constexpr Duration kGapForLines = kPatience;
 constexpr Duration kGapForWorkers = 2ms;
 constexpr Duration kGapForEachMachine = 50us;
 
-// A machine repeats its question far sooner, for as long as its worker waits.
-constexpr Duration kWaiterGone = 3s;
-
 }  // namespace
 
 bool CauseGatherer::allows_lines(Round round) {
@@ -113,6 +110,7 @@ void CauseGatherer::poll() {
     for (const Pod pod : context_.seating.pods()) silent_.insert(pod);
   }
   if (!polling_.is_due(context_.now)) return;
+  if (polling_.waited(context_.now) < gap && gap > kPatience) polling_.put_off(context_.now, gap);
   halt_if_overdue(polling_, fmt::format("pod {}", index(*silent_.begin())));
   take_closed_part();  // one pod's output need not wait for a silent one
   polled_ = context_.now;

@@ -85,11 +85,13 @@ struct Receipt {
   POLDER_FIELDS(serial, arrived, synced)
 };
 
-// To the root, for a worker that is about to show something: the log must go so far in its pod.
+// For a worker that is about to show something: the log must go so far in its pod. It goes to the
+// leader, which asks the root for all its machines. The answer comes back the same way.
 struct Await {
   Pod pod{};
   std::uint64_t until = 0;
-  POLDER_FIELDS(pod, until)
+  bool is_for_root = false;
+  POLDER_FIELDS(pod, until, is_for_root)
 };
 
 struct Synced {

@@ -16,6 +16,9 @@ inline bool replays_last_run(const Context& context) {
   return source && context.decisions.recorded <= source->last;
 }
 
+// A machine repeats its Await far sooner, for as long as its worker waits.
+inline constexpr Duration kWaiterGone = 3s;
+
 // Repeats a question ever more slowly, since a large answer may be on its way.
 class Reminder {
  public:

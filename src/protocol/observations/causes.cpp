@@ -32,8 +32,13 @@ void Causes::receive(const Contact& from, CauseMessage message) {
                         [&](cause::OfPod& fresh) { upward(fresh); },
                         [&](cause::WasSent& word) { upward(word); },
                         [&](cause::Receipt& receipt) { to_root(from, std::move(receipt)); },
-                        [&](cause::Await& await) { to_root(from, await); },
-                        [&](cause::Synced& synced) { release(synced.until); },
+                        [&](cause::Await& await) {
+                          await.is_for_root ? to_root(from, await) : to_leader(from, await);
+                        },
+                        [&](cause::Synced& synced) {
+                          release(synced.until);
+                          to_leader(synced);
+                        },
                         [&](cause::WantPart& want) { answer(from, want); },
                         [&](cause::Part& part) { take(part); },
                         [&](cause::Log& log) { to_root(from, log); }, [](auto&) {}},
@@ -42,13 +47,14 @@ void Causes::receive(const Contact& from, CauseMessage message) {
 
 void Causes::think() {
   if (gatherer_) gatherer_->think();
+  if (collector_) collector_->think();
   if (!replays_last_run(context_)) last_runs_.reset();
   ask_for_last_runs();
-  if (waiting_.empty() || !asking_.allows(context_.now, kPatience)) return;
+  if (waiting_.empty() || !asking_.is_due(context_.now)) return;
   std::uint64_t until = ~std::uint64_t{0};
   for (const auto& [rank, next] : waiting_) until = std::min(until, next.ordinal());
   // As a question, since nothing else may pass over this link to show that it is broken.
-  context_.post.ask(context_.roster->leader(Pod{0}), CauseMessage{cause::Await{pod_, until}});
+  context_.post.ask(context_.roster->leader(pod_), CauseMessage{cause::Await{pod_, until}});
 }
 
 void Causes::ask_for_last_runs() {
@@ -169,7 +175,7 @@ void Causes::take(Rank rank, const from_worker::AwaitCauses& await) {
     return context_.emit(effect::TellWorker{rank, to_worker::CausesSynced{}});
   Position& next = waiting_[rank] = await.position;
   next.levels.back().sent = next.levels.back().sent + 1;
-  asking_.release();
+  asking_.note_answer();
   context_.stirred = true;
 }
 
@@ -177,6 +183,7 @@ void Causes::release(std::uint64_t until) {
   std::erase_if(waiting_, [&](const auto& one) {
     if (one.second.ordinal() > until) return false;
     context_.emit(effect::TellWorker{one.first, to_worker::CausesSynced{}});
+    asking_.note_answer();  // for those that wait for more
     return true;
   });
 }

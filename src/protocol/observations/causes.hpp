@@ -52,7 +52,7 @@ class Causes {
   PodCauses arriving_;  // until it is all of those
   Reminder loading_;
   std::map<Rank, Position> waiting_;  // each with the position of its next round
-  Throttle asking_;
+  Reminder asking_;
   std::uint64_t answered_from_ = 0;  // in the last poll
   Time answer_travels_until_ = Time::min();
 };

@@ -56,13 +56,21 @@ std::vector<Member> due_holders(const Context& context, const Item& item,
 }
 
 // A file stays where an earlier view put it, which can be on any machine of the next pod, or
-// of the seat's own.
+// of the seat's own. The likeliest come first: one spare's domain can move all of a seat's holders,
+// but only from the opposite seat, and by a few places.
 std::vector<Member> strangers(const Context& context, Seat seat) {
   const Roster& roster = *context.roster;
   const Pod pod = context.seating.pod_of(seat);
-  std::vector<Member> machines = machines_of(roster.view(roster.next(pod)));
-  if (roster.next(pod) != pod)
-    std::ranges::copy(machines_of(roster.view(pod)), std::back_inserter(machines));
+  const std::vector<Member>& own = roster.view(pod).seats;
+  const std::vector<Member>& next = roster.view(roster.next(pod)).seats;
+  const std::size_t place = context.seating.seats(pod).offset(seat);
+  std::vector<Member> machines{own[(place + own.size() / 2) % own.size()]};
+  for (std::size_t ahead = 0; ahead < std::max(own.size(), next.size()); ++ahead) {
+    for (const std::vector<Member>* seats : {&next, &own}) {
+      const Member& machine = (*seats)[(place + ahead) % seats->size()];
+      if (!includes(machines, machine.id)) machines.push_back(machine);
+    }
+  }
   return machines;
 }
 

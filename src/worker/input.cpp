@@ -18,9 +18,11 @@ namespace {
 using input_socket::Act;
 
 std::string tell_agent(Act act, const std::filesystem::path& path,
-                       std::span<const input_socket::Part> parts = {}, int flags = O_RDONLY) {
+                       std::span<const input_socket::Part> parts = {},
+                       input_socket::Details details = {}) {
   input_socket::Path answer{};
-  if (input_socket::ask(act, AT_FDCWD, local_path(path).c_str(), {flags}, answer, parts) != nullptr)
+  if (input_socket::ask(act, AT_FDCWD, local_path(path).c_str(), {.details = details}, answer,
+                        parts) != nullptr)
     return answer.data();
   throw UsageError(
       "cannot check input '" + path.string() +
@@ -38,8 +40,7 @@ std::string worker::version_of_input(const std::filesystem::path& path) {
 void declare_input(const std::filesystem::path& path) { tell_agent(Act::kDeclare, path); }
 
 InputInParts::InputInParts(std::filesystem::path path, Copy copy) : path_(std::move(path)) {
-  tell_agent(Act::kDeclareInParts, path_, {},
-             copy == Copy::kNever ? input_socket::kUncopied : O_RDONLY);
+  tell_agent(Act::kDeclareInParts, path_, {}, {.is_uncopied = copy == Copy::kNever});
 }
 
 void InputInParts::check(std::span<const Part> parts) const {

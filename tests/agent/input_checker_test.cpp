@@ -571,7 +571,7 @@ TEST_F(InputChecker, LetsGoOfAClosedFileWhoseCopyIsStoredLater) {
   Record record = one.checker.ledger().at(rain);
   record.copied = false;
   other.checker.learn({{rain, record}});
-  Question question{{.act = Act::kUpdate, .flags = O_RDWR | O_CLOEXEC}};
+  Question question{{.act = Act::kUpdate, .flags = O_RDWR}};
   rain.native().copy(question.request.path.data(), PATH_MAX - 1);
   other.checker.answer(question);
   other.checker.check_files(Check::kQuick);
@@ -584,7 +584,7 @@ TEST_F(InputChecker, LetsGoOfAClosedFileWhoseCopyIsStoredLater) {
 TEST_F(InputChecker, LetsHostsDifferOnlyInAFileThatTheProgramWouldCreate) {
   for (const int creates : {0, O_CREAT}) {
     Machine here{.command = {"sh", terrain}};
-    Question question{{.act = Act::kUpdate, .flags = O_RDWR | O_CLOEXEC | creates}};
+    Question question{{.act = Act::kUpdate, .flags = O_RDWR | creates}};
     terrain.native().copy(question.request.path.data(), PATH_MAX - 1);
     here.checker.answer(question);
     Record elsewhere = here.checker.ledger().at(terrain);

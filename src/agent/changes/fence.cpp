@@ -20,8 +20,7 @@ constexpr Duration kTimeToChange = 1s;  // from the answer until the file is ope
 bool may_undo_a_later_change(const input_socket::Request& request) {
   if (request.act == Act::kRunUnheard) return true;
   const bool keeps_own_order = request.worker == 0;
-  return request.writes() && !request.starts_child() &&
-         (request.act != Act::kMake || request.renames()) &&
+  return request.writes() && (request.act != Act::kMake || request.renames()) &&
          (keeps_own_order || !is_of_own_writer(request));
 }
 
@@ -55,7 +54,8 @@ bool Fence::admits(const input_socket::Question& question) {
   const std::scoped_lock lock(mutex_);
   if (boot_time() >= end_) return false;  // for a replay, any answer may change a file
   if (!may_undo_a_later_change(request)) {
-    if (request.starts_child() && !holders_.empty()) hold(question.process);
+    if (request.tells<input_socket::message::StartsChild>() && !holders_.empty())
+      hold(question.process);
     return true;
   }
   end_orphans();

@@ -111,19 +111,31 @@ void OrderKeeper::admit(const Admission& admission) {
                        shadows_ / std::to_string(number));
 }
 
-std::string OrderKeeper::answer(const input_socket::Question& question) {
-  const input_socket::Request& request = question.request;
-  if (request.writes() && !is_of_own_writer(request)) {
+WorkerChanges* OrderKeeper::note_and_find_worker(const input_socket::Request& request) {
+  if (request.may_change_files() && !is_of_own_writer(request)) {
     if (request.moves > 0) has_change_after_a_loop_ = true;
     has_change_ = true;
   }
   const auto worker = workers_.find(request.worker);
-  if (worker == workers_.end() || request.starts_child() || request.act == Act::kIsTrapped)
-    return {};
-  if (request.act == Act::kRunUnheard) return context_.run.is_protected ? input_socket::kDone : "";
-  std::string path = worker->second.answer(question);
-  if (worker->second.has_open_repeats()) close_repeats_soon();
+  return worker != workers_.end() ? &worker->second : nullptr;
+}
+
+std::string OrderKeeper::answer(const input_socket::Question& question) {
+  WorkerChanges* const worker = note_and_find_worker(question.request);
+  if (worker == nullptr) return {};
+  if (question.request.act == Act::kRunUnheard)
+    return context_.run.is_protected ? input_socket::kDone : "";
+  std::string path = worker->answer(question);
+  if (worker->has_open_repeats()) close_repeats_soon();
   return path;
+}
+
+input_socket::Reply OrderKeeper::hear(const input_socket::Question& question) {
+  WorkerChanges* const worker = note_and_find_worker(question.request);
+  if (worker == nullptr) return {};
+  const input_socket::Reply reply = worker->hear(question);
+  if (worker->has_open_repeats()) close_repeats_soon();
+  return reply;
 }
 
 void OrderKeeper::note_stop() {

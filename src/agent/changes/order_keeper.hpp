@@ -39,16 +39,18 @@ class OrderKeeper {
 
   void begin(const Plan& plan);
   void admit(const Admission& admission);
-  std::string answer(const input_socket::Question& question);  // as for the Listener
+  std::string answer(const input_socket::Question& question);  // these two as for the Listener
+  input_socket::Reply hear(const input_socket::Question& question);
 
   void note_stop();
-  void note_unheard_tool(const input_socket::Request& request);  // its kIsTrapped
+  void note_unheard_tool(const input_socket::Request& request);  // its IsTrapped
   void remove_notes();                                           // once the job has finished
 
   std::optional<input::FileChanged> take_change();  // since the last call. From any thread
   Duration disk_standstill(Time now) { return watch_.standstill(now); }
 
  private:
+  WorkerChanges* note_and_find_worker(const input_socket::Request& request);
   std::string notebook_name() const;
   Notebook& notebook_for(const std::string& name);
   void try_writing(const std::function<void()>& notes);

@@ -5,14 +5,12 @@
 #include <filesystem>
 
 #include "agent/changes/note.hpp"
+#include "os/ipc/file_messages.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder::changes {
 
-struct ByteRange {
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;
-};
+using input_socket::ByteRange;
 
 class Overwrites {
  public:

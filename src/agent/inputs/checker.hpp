@@ -104,7 +104,7 @@ class Checker {
   void list_all(const std::string& name);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void declare_arguments(const input_socket::Request& request);
-  void note_version(const std::string& name, const input_socket::Part& part);
+  void note_version(const std::string& versions, std::optional<std::uint64_t> version);
   void forget_versions(const std::string& name);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 

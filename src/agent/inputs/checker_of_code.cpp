@@ -83,7 +83,7 @@ void Checker::list_code(const std::string& folder) {
 std::optional<std::string> Checker::role_of_library(const input_socket::Request& request) const {
   const std::filesystem::path path = request.path.data();
   std::optional<std::string> role = library_name(path);
-  if (!role || !request.is_plug_in() || find(*role)) return role;
+  if (!role || !request.details.is_plug_in || find(*role)) return role;
   const auto searched = find_library(path.filename());
   std::error_code missing;
   return searched && equivalent(*searched, path, missing) ? role : std::nullopt;

@@ -100,8 +100,8 @@ bool Checker::may_be_input(const std::string& name, const Question& question) co
     return false;
   }
   if (record) {
-    return !record->written && (record->kind == Kind::kData ||
-                                (record->kind == Kind::kInParts && !question.request.lends()));
+    return !record->written && (record->kind == Kind::kData || (record->kind == Kind::kInParts &&
+                                                                !question.request.details.lends));
   }
   return !folder || (ledger_.at(*folder).kind == Kind::kLargeFolder &&
                      Listings(ledger_, *folder, contents_).include(name));
@@ -137,7 +137,7 @@ Answer Checker::update(const std::string& name, const Question& question) {
   }
   if (is_surely_input || (!folder && !find(name))) return {};
   note_flag(kUpdateOf + name);
-  return question.request.lends() ? lend(name, question.request.maps()) : Answer();
+  return question.request.details.lends ? lend(name, question.request.details.maps) : Answer();
 }
 
 // Of a file that has changed. A copy can be opened so, but not written to.
@@ -147,7 +147,7 @@ Answer Checker::update_copy(const std::string& name, const Question& question) {
   const bool is_this_hosts_own = record.first.host != this_host() && stamp &&
                                  nanoseconds_of(stamp->changed) < record.first.time_ns &&
                                  is_written(kCreationOf + name);
-  if (!record.copied || question.request.lends() || is_lent(name) || is_this_hosts_own)
+  if (!record.copied || question.request.details.lends || is_lent(name) || is_this_hosts_own)
     refuse(name, is_this_hosts_own);
   updated_copies_[question.process] = name;
   return read_copy(name, record);

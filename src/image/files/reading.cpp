@@ -58,8 +58,7 @@ const Descriptor& FileReader::source(FileNode& file, bool is_own) {
   FileNode::Sources& sources = file.sources;
   if (!sources.is_of_job) {
     sources.is_of_job = books_.is_newer_than_notes(file.path);
-    if (!*sources.is_of_job && !is_own && log_.has_started())
-      tell_of_reading(file.path, {input_socket::kUndeclaredFile});
+    if (!*sources.is_of_job && !is_own && log_.has_started()) tell_of_reading(file.path);
     sources.copy = open_to_read(file.path);
     if (file.real && (is_at(file, path_of(sources.copy)) || !is_at(file, file.path)))
       sources.copy = {};

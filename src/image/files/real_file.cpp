@@ -165,9 +165,15 @@ Descriptor open_to_read(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
-void tell_of_reading(const std::string& path, const input_socket::Part& what) {
+void tell_of_reading(const std::string& path) {
   input_socket::Path unused;
-  input_socket::ask(input_socket::Act::kReadParts, AT_FDCWD, path.c_str(), unused, {&what, 1});
+  input_socket::ask(input_socket::Act::kReadUndeclared, AT_FDCWD, path.c_str(), unused);
+}
+
+void tell_of_standard_input(std::uint64_t digest) {
+  input_socket::Path unused;
+  const input_socket::Part part{.digest = digest};
+  input_socket::ask(input_socket::Act::kReadStandardInput, AT_FDCWD, ".", unused, {&part, 1});
 }
 
 bool are_results_collected() {

@@ -70,8 +70,9 @@ bool are_results_collected();
 bool is_collected(const std::string& path);  // a real one
 
 Descriptor open_to_read(const std::string& path);
-void tell_of_reading(const std::string& path, const input_socket::Part& what);  // the agent
-Descriptor open_to_write(const std::string& path);                              // whatever its mode
+void tell_of_reading(const std::string& path);  // the agent
+void tell_of_standard_input(std::uint64_t digest);
+Descriptor open_to_write(const std::string& path);  // whatever its mode
 // The same for the host's own ends, so that the file does not become an input or a result.
 Descriptor open_unseen(const std::string& path, int flags = O_RDONLY);
 // A mode binds only whoever opens the file later, and not the program that has it open.

@@ -32,7 +32,7 @@ std::string whole_input() try {
         "rank 0 reads standard input, but its machine has none that a replay could read again. "
         "Give a file, as in `polder run ... < FILE`, which every host can read");
   }
-  tell_of_reading(".", {input_socket::kStandardInput, short_digest(*text)});
+  tell_of_standard_input(short_digest(*text));
   return std::move(*text);
 } catch (const std::system_error& error) {
   throw UsageError(std::string("rank 0 cannot read its standard input: ") + error.what());

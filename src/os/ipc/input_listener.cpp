@@ -45,7 +45,9 @@ void Listener::receive() {
   if (length < static_cast<ssize_t>(sizeof question.request)) return;
   const auto credentials =
       load_unaligned<ucred>(reinterpret_cast<std::byte*>(CMSG_DATA(CMSG_FIRSTHDR(&message))));
-  if (credentials.uid != ::getuid()) return;
+  if (credentials.uid != ::getuid() ||
+      question.request.message.index() >= std::variant_size_v<Message>)
+    return;
 
   question.sender_length = message.msg_namelen;
   question.process = credentials.pid;
@@ -59,6 +61,10 @@ void Listener::answer(const Question& question, std::string_view other_path) {
   if (question.is_trapped()) return question.reply(other_path);
   ::sendto(socket_.native_handle(), other_path.data(), other_path.size(), 0,
            reinterpret_cast<const sockaddr*>(&question.sender), question.sender_length);
+}
+
+void Listener::answer(const Question& question, const Reply& reply) {
+  answer(question, std::string_view(reinterpret_cast<const char*>(&reply), sizeof reply));
 }
 
 }  // namespace polder::input_socket

@@ -33,6 +33,7 @@ class Listener {
 
   const std::string& name() const { return name_; }
   void answer(const Question& question, std::string_view other_path);
+  void answer(const Question& question, const Reply& reply);  // to a message
 
  private:
   void listen();

@@ -104,7 +104,8 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
                 std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
   const char* worker = std::getenv(kWorkerVariable);
-  if (agent == nullptr && (act == Act::kRunUnheard || act == Act::kIsTrapped)) {
+  if (agent == nullptr &&
+      (act == Act::kRunUnheard || std::holds_alternative<message::IsTrapped>(call.message))) {
     agent = first_agent;
     worker = first_worker;
   }
@@ -116,11 +117,13 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
       !make_absolute(call.folder_of_renamed, call.renamed, request.renamed))
     return path;
   request.flags = call.flags;
+  request.details = call.details;
+  request.message = call.message;
   request.is_guarded = has_write_guard;
   if (worker != nullptr)
     request.worker = static_cast<std::uint32_t>(std::strtoul(worker, nullptr, 10));
   request.is_redirected = !is_of_the_system(request.path.data());
-  if (act >= Act::kStart && act <= Act::kReadParts) {
+  if (declares(act)) {
     request.is_redirected &= ::dlsym(RTLD_DEFAULT, kRedirectsSymbol) != nullptr;
   } else if (!request.is_redirected) {
     return path;
@@ -135,6 +138,18 @@ const char* ask(Act act, int folder, const char* path, const Call& call, Path& o
   if (length < 0) return nullptr;
   other[length] = '\0';
   return length > 0 ? other.data() : path;
+}
+
+// Apart, so that callers need no room on the stack for paths unless they get here.
+[[gnu::noinline]] Reply tell(const Message& message, int folder, const char* path, int descriptor) {
+  const int error = errno;
+  Path answer;
+  Reply reply;
+  const Call call{.descriptor = descriptor, .message = message};
+  if (ask(Act::kTell, folder, path, call, answer) == answer.data())
+    std::memcpy(static_cast<void*>(&reply), answer.data(), sizeof reply);
+  errno = error;
+  return reply;
 }
 
 // Every superstep calls this, so it looks no further than the loader's count of loads.
@@ -152,7 +167,7 @@ void report_loaded_code() {
     const char* const slash = std::strrchr(path, '/');
     if (slash == nullptr || is_of_the_system(path)) return 0;
     const bool is_needed = ::dl_iterate_phdr(needs_library, const_cast<char*>(slash + 1)) != 0;
-    ask(Act::kLoad, AT_FDCWD, path, {is_needed ? O_RDONLY : kPlugIn}, unused);
+    ask(Act::kLoad, AT_FDCWD, path, {.details = {.is_plug_in = !is_needed}}, unused);
     return 0;
   };
   ::dl_iterate_phdr(report, nullptr);
@@ -160,10 +175,8 @@ void report_loaded_code() {
 
 void report_observing(bool now) {
   if (write_notice::own_page != nullptr &&
-      std::exchange(write_notice::own_page->has_observed, 1) == 0) {
-    Path unused;
-    ask(Act::kObserves, AT_FDCWD, "/", unused);
-  }
+      std::exchange(write_notice::own_page->has_observed, 1) == 0)
+    tell(message::Observes{});
   static void* const set = ::dlsym(RTLD_DEFAULT, "polder_observes");
   if (set != nullptr) reinterpret_cast<void (*)(bool)>(set)(now);
 }

@@ -47,8 +47,7 @@ class Redirected {
  public:
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const int told = act == Act::kUpdate ? flags | O_CLOEXEC : flags;  // see Request::lends
-    const char* answer = polder::input_socket::ask(act, folder, path, {told}, other_);
+    const char* answer = polder::input_socket::ask(act, folder, path, {flags}, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     if (!is_copy() && divert(folder, path_, flags, diverted_)) path_ = diverted_.data();

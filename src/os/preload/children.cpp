@@ -31,9 +31,7 @@ const auto next_execvpe = POLDER_NEXT(execvpe);
 
 bool refuses_program() {
   if (refuses_child()) return true;
-  polder::input_socket::Path unused;
-  polder::input_socket::ask(polder::input_socket::Act::kSetAttribute, AT_FDCWD, "/", {O_WRONLY},
-                            unused);
+  polder::input_socket::tell(polder::input_socket::message::StartsChild{});
   return false;
 }
 

@@ -34,8 +34,8 @@ ssize_t in_order(int descriptor, Pieces pieces, off_t offset, const auto& call) 
   return count;
 }
 
-// Before a stream of C writes there, or with kMapping, before a mapping may.
-void note_unheard_edits(int descriptor, int flags = 0);
+// Before a stream of C writes there, or a mapping may.
+void note_unheard_edits(int descriptor, bool maps = false);
 
 bool may_cut(int descriptor, off_t length);
 

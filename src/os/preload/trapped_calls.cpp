@@ -71,11 +71,10 @@ bool gains_privileges(const char* program) {
 void trap_calls(const char* program, bool is_native) {
   if (is_native && ::prctl(PR_GET_SECCOMP) > 0 && is_trapped()) return;
   const int line = !is_native || gains_privileges(program) ? -1 : install_filter();
-  Path unused;
   Path name;  // alone, as no question is asked about the system's folders
   const char* const slash = std::strrchr(program, '/');
   std::snprintf(name.data(), name.size(), "/%s", slash != nullptr ? slash + 1 : program);
-  ask(Act::kIsTrapped, AT_FDCWD, name.data(), {.descriptor = line}, unused);
+  input_socket::tell(input_socket::message::IsTrapped{}, AT_FDCWD, name.data(), line);
   if (line >= 0) ::syscall(SYS_close, line);
 }
 

@@ -59,9 +59,10 @@ std::uint64_t key_of_open_file(int descriptor) {
 }
 
 // Apart, since its buffer would not fit the stack of every caller of `write`.
-[[gnu::noinline]] void tell(Act act, int folder, const char* path, int flags = O_RDONLY) {
+[[gnu::noinline]] void tell(Act act, int folder, const char* path, bool maps = false) {
   input_socket::Path unused;
-  input_socket::ask(act, folder, path, {flags}, unused);
+  input_socket::ask(act, folder, path, {.details = {.lends = act == Act::kUpdate, .maps = maps}},
+                    unused);
 }
 
 bool is_open_to_update(int descriptor) {
@@ -76,17 +77,17 @@ bool may_be_unlisted(int descriptor, std::uint64_t key) {
 }
 
 // It stays listed until the agent has answered, so that no other thread writes sooner.
-void tell_if_unwritten(Act act, int descriptor, int flags = O_RDONLY) {
+void tell_if_unwritten(Act act, int descriptor, bool maps = false) {
   if (!has_unwritten()) return;
   const int error = errno;
   std::uint64_t key = key_of_open_file(descriptor);
   auto* const place =
       key != 0 ? std::find(unwritten.begin(), unwritten.end(), key) : unwritten.end();
   if (place != unwritten.end()) {
-    tell(act, descriptor, ".", flags);
+    tell(act, descriptor, ".", maps);
     if (act == Act::kWrite && place->compare_exchange_strong(key, 0)) --unwritten_count;
   } else if (may_be_unlisted(descriptor, key)) {
-    tell(act, descriptor, ".", flags);
+    tell(act, descriptor, ".", maps);
     if (act == Act::kWrite) told[descriptor % told.size()] = key;
   }
   errno = error;
@@ -99,8 +100,8 @@ int written(int descriptor) {
 }
 
 // To something that writes with no call that this library would see.
-int lent(int descriptor, int flags = O_RDONLY) {
-  tell_if_unwritten(Act::kUpdate, descriptor, flags);
+int lent(int descriptor, bool maps = false) {
+  tell_if_unwritten(Act::kUpdate, descriptor, maps);
   return descriptor;
 }
 
@@ -287,8 +288,8 @@ FILE* fdopen(int file, const char* mode) noexcept {
 void* mmap(void* address, size_t length, int protection, int flags, int file,
            off_t offset) noexcept {
   if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (protection & PROT_WRITE) != 0) {
-    lent(file, input_socket::kMapping);
-    note_unheard_edits(file, input_socket::kMapping);
+    lent(file, /*maps=*/true);
+    note_unheard_edits(file, /*maps=*/true);
   }
   if (next_mmap != nullptr) return next_mmap(address, length, protection, flags, file, offset);
   return reinterpret_cast<void*>(  // NOLINT(*-to-ptr)

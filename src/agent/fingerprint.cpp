@@ -29,12 +29,6 @@ std::string grouping_of(const std::vector<std::string>& program) {
 
 }  // namespace
 
-bool is_script(std::string_view name) { return name.ends_with(".py") || name.ends_with(".sh"); }
-
-bool is_settings(std::string_view name) {
-  return name.ends_with(".toml") || name.ends_with(".yaml") || name.ends_with(".yml");
-}
-
 Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settings& settings) {
   const auto arguments = program | std::views::drop(1);
   Fingerprint fingerprint{{kProgramFact, digest_of_file(find_program(program.front()))},

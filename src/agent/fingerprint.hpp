@@ -3,14 +3,11 @@
 #include <filesystem>
 
 #include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/files/kinds.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
 namespace polder {
-
-// Files that people edit. Others among a program's arguments may be its output.
-bool is_script(std::string_view name);
-bool is_settings(std::string_view name);
 
 // What must be the same on every machine and in every resume. Throws UsageError if the program
 // cannot be run.

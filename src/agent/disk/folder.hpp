@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <map>
 
+#include "os/files/reserved_names.hpp"
+
 namespace polder {
 
 enum class FolderUse : std::uint8_t {
@@ -13,24 +15,6 @@ enum class FolderUse : std::uint8_t {
   kMachine,  // an agent's
   kArchive,
 };
-
-inline constexpr const char* kKeyFile = "key";
-inline constexpr const char* kMarkFile = ".polder";
-inline constexpr const char* kLockFile = "lock";
-inline constexpr const char* kHistoryFile = "events.jsonl";
-inline constexpr const char* kReportFile = "status";
-inline constexpr const char* kReportDraftFile = "status.new";
-inline constexpr const char* kRecordFile = "record";
-inline constexpr const char* kReserveFile = "record.room";
-inline constexpr const char* kLeaseFile = "lease";
-inline constexpr const char* kLedgersFolder = "ledgers";
-inline constexpr const char* kLedgerPrefix = "inputs-of-";  // of the files in it
-inline constexpr const char* kCausesFolder = ".polder-causes";
-inline constexpr const char* kSicknessFile = ".polder-sickness";
-inline constexpr const char* kSavesFolder = "saves";
-inline constexpr const char* kAssignmentFile = "assignment";
-inline constexpr const char* kUnreadOutputFile = "unread-output";
-inline constexpr const char* kUnreadMessagesFile = "unread-messages";
 
 // Makes the folder if need be. Throws UsageError if a file that is not Polder's is in the way.
 void claim_folder(const std::filesystem::path& folder, FolderUse use);

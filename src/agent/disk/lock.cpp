@@ -9,10 +9,10 @@
 #include <fstream>
 #include <thread>
 
-#include "agent/disk/folder.hpp"
 #include "model/errors.hpp"
 #include "model/ids.hpp"
 #include "os/files/files.hpp"
+#include "os/files/reserved_names.hpp"
 
 namespace polder {
 namespace {

@@ -1,11 +1,11 @@
 // The checker's part for programs, libraries and modules, which are found by a search.
 #include <fmt/core.h>
 
-#include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/code/compiled_modules.hpp"
 #include "agent/inputs/code/module_lists.hpp"
 #include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/kinds.hpp"
 
 namespace polder::inputs {
 namespace {

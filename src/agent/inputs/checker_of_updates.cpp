@@ -9,9 +9,9 @@
 #include <array>
 #include <fstream>
 
-#include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/files/folder_digests.hpp"
+#include "agent/inputs/files/kinds.hpp"
 #include "agent/inputs/files/listings.hpp"
 
 namespace polder::inputs {

@@ -4,8 +4,8 @@
 #include <functional>
 #include <sstream>
 
-#include "agent/fingerprint.hpp"
 #include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/files/kinds.hpp"
 #include "agent/inputs/files/names.hpp"
 #include "os/process/process.hpp"
 

@@ -6,11 +6,11 @@
 #include <fstream>
 #include <random>
 
-#include "agent/disk/folder.hpp"
 #include "agent/disk/migration/old_ledgers.hpp"
 #include "model/codec.hpp"
 #include "os/files/entry_log.hpp"
 #include "os/files/files.hpp"
+#include "os/files/reserved_names.hpp"
 
 namespace polder::inputs {
 namespace {

@@ -30,7 +30,8 @@ find_package(fmt REQUIRED)
 find_package(cereal REQUIRED)
 
 # Each folder uses only those before it.
-set(folders src/model src/protocol src/os src/worker src/stencil src/c src/zarr src/control src/agent src/cli)
+set(folders src/model src/protocol src/os src/worker src/stencil src/c src/zarr src/files
+            src/control src/agent src/cli)
 if(POLDER_BUILD_EXTRAS)
   list(APPEND folders src/fortran src/image src/mpi apps/flood python)
 endif()

@@ -19,7 +19,7 @@ Each fix had added a case, since each mechanism tried to find out something that
 ## Files: the agent keeps its own descriptor
 
 The agent opens each input that it does not serve from a copy, digests it through that descriptor, and keeps it for the run
-(`src/agent/inputs/files/held_files.hpp`). Before a line, a save or the finish it compares stamps, and digests again what has another.
+(`src/files/inputs/files/held_files.hpp`). Before a line, a save or the finish it compares stamps, and digests again what has another.
 The price is a break: an edit in place now fails the job even if every worker has closed the file. The next crash would have failed it anyway.
 
 **How many descriptors.** A machine may open thousands of tiles or chunks.

@@ -71,7 +71,7 @@ new blocks adds entries that all others hear.
 ## As it stands
 
 The agent preloads a library into its workers, which asks it before a file is opened by name (`src/os/preload/`).
-A thread of the agent answers with the file or with a copy in memory (`src/agent/inputs/`). Its **ledger** has a digest of
+A thread of the agent answers with the file or with a copy in memory (`src/files/inputs/`). Its **ledger** has a digest of
 each file or part that the job has read. What is new goes into the control store, from which every agent hears it, and until it
 has come back the agent passes on nothing that its workers say. So two versions are noticed before the second has any effect. The agent adds the
 ledger and the copies to each save. It also logs the ledger on its disk before it passes on a printed line or writes a record.

@@ -21,7 +21,7 @@ All but the last were judged on paper.
 
 ## The rule
 
-`src/agent/changes/replay_policy.cpp` is its home. It needs two facts.
+`src/files/changes/replay_policy.cpp` is its home. It needs two facts.
 
 1. **The change was made.** A worker tells its agent when it leaves a stretch in which it has changed a file, before its round leaves. Only after that round can another pod's change follow.
 2. **A later change stands.** That is one of another pod in this run, or any other rank's from before the save that it starts from.

@@ -20,7 +20,7 @@ It was also quadratic. Every host kept the roster of all hosts, and hosts that s
 
     worker --pipe--> agent --inbox--> host's manifest --relay, stand-in--> launcher's manifest
 
-Three pure functions decide: `precedes` (`src/agent/results/place.cpp`), `History` and `hosts_that_owe` (`src/cli/remote/results/`).
+Three pure functions decide: `precedes` (`src/files/results/place.cpp`), `History` and `hosts_that_owe` (`src/cli/remote/results/`).
 
 ### Hearing a write
 

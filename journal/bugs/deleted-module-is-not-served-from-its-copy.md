@@ -6,7 +6,7 @@
 
 **Cause.** Python finds modules by listing folders, and the ledger had nothing on what was absent.
 
-**Fix.** The ledger holds the modules of each folder that is listed (`src/agent/inputs/code/module_lists.hpp`). A module that appears
+**Fix.** The ledger holds the modules of each folder that is listed (`src/files/inputs/code/module_lists.hpp`). A module that appears
 is not seen. A package or native module that appears, or a module that is gone, fails the job.
 
 To compare the workers' sets of loaded modules was weighed. It would fail sound jobs, whose imports differ by host.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/options.hpp"
+#include "protocol/agent_options.hpp"
 
 namespace polder {
 

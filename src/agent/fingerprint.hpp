@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "agent/inputs/files/contents.hpp"
-#include "agent/inputs/files/kinds.hpp"
+#include "files/inputs/files/contents.hpp"
+#include "files/inputs/files/kinds.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 

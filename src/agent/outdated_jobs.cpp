@@ -5,14 +5,14 @@
 #include <algorithm>
 
 #include "agent/fingerprint.hpp"
-#include "agent/inputs/arguments.hpp"
-#include "agent/inputs/code/module_lists.hpp"
-#include "agent/inputs/code/modules.hpp"
-#include "agent/inputs/files/folder_digests.hpp"
-#include "agent/inputs/files/listings.hpp"
-#include "agent/inputs/files/side_files.hpp"
-#include "agent/inputs/ledger/ledger_log.hpp"
-#include "agent/inputs/versions.hpp"
+#include "files/inputs/arguments.hpp"
+#include "files/inputs/code/module_lists.hpp"
+#include "files/inputs/code/modules.hpp"
+#include "files/inputs/files/folder_digests.hpp"
+#include "files/inputs/files/listings.hpp"
+#include "files/inputs/files/side_files.hpp"
+#include "files/inputs/ledger/ledger_log.hpp"
+#include "files/inputs/versions.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 
 namespace polder {

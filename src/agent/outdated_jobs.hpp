@@ -2,8 +2,8 @@
 // the same command is another job, as when a feed has brought the next day's rain.
 #pragma once
 
-#include "agent/options.hpp"
 #include "agent/output/reporter.hpp"
+#include "protocol/agent_options.hpp"
 #include "protocol/messages/records.hpp"
 
 namespace polder {

@@ -9,7 +9,6 @@
 #include <random>
 #include <thread>
 
-#include "agent/disk/lock.hpp"
 #include "agent/signals.hpp"
 #include "cli/remote/transport/stand_in.hpp"
 #include "cli/status/history.hpp"
@@ -18,6 +17,7 @@
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/net/address.hpp"
 

@@ -26,6 +26,7 @@ add_library(
   polder_os STATIC
   compression/cell_store.cpp
   compression/packing.cpp
+  files/directory_lock.cpp
   files/entry_log.cpp
   files/file_server.cpp
   files/file_stamp.cpp

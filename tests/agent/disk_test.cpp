@@ -5,10 +5,10 @@
 #include <fstream>
 #include <future>
 
-#include "agent/disk/lock.hpp"
 #include "agent/output/report.hpp"
 #include "model/codec.hpp"
 #include "model/snapshot.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 
 namespace polder {

@@ -1,4 +1,4 @@
-#include "agent/inputs/files/held_files.hpp"
+#include "files/inputs/files/held_files.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

@@ -12,11 +12,11 @@
 #include <random>
 #include <thread>
 
-#include "agent/disk/migration/old_ledgers.hpp"
 #include "agent/fingerprint.hpp"
-#include "agent/inputs/checker.hpp"
-#include "agent/inputs/files/listings.hpp"
-#include "agent/inputs/ledger/ledger_log.hpp"
+#include "files/inputs/checker.hpp"
+#include "files/inputs/files/listings.hpp"
+#include "files/inputs/ledger/ledger_log.hpp"
+#include "files/inputs/ledger/old_ledgers.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"

@@ -4,8 +4,8 @@
 #include <asio/post.hpp>
 #include <deque>
 
-#include "agent/inputs/files/side_files.hpp"
-#include "agent/inputs/ledger/publisher.hpp"
+#include "files/inputs/files/side_files.hpp"
+#include "files/inputs/ledger/publisher.hpp"
 #include "model/codec.hpp"
 #include "model/memory_store.hpp"
 

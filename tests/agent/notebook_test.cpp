@@ -1,4 +1,4 @@
-#include "agent/changes/notebook.hpp"
+#include "files/changes/notebook.hpp"
 
 #include <gtest/gtest.h>
 

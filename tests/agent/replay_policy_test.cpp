@@ -1,6 +1,6 @@
 // Ranks change files at random, and pods crash at random. Whatever the policy lets them do must
 // leave the files of a serial run. POLDER_POLICY_SEEDS asks for more programs.
-#include "agent/changes/replay_policy.hpp"
+#include "files/changes/replay_policy.hpp"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

@@ -1,6 +1,6 @@
 // Ranks open, write and close one log at random, while others add to it or shorten it. The oracle
 // knows who has written each byte.
-#include "agent/changes/spans.hpp"
+#include "files/changes/spans.hpp"
 
 #include <gtest/gtest.h>
 

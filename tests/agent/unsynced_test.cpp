@@ -1,11 +1,11 @@
-#include "agent/changes/unsynced.hpp"
+#include "files/changes/unsynced.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 
 #include <fstream>
 
-#include "agent/disk/disk_watch.hpp"
+#include "os/files/disk_watch.hpp"
 
 namespace {
 thread_local std::function<int()> instead_of_sync;

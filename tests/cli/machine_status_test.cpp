@@ -8,13 +8,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/disk/stored_form.hpp"
 #include "cli/commands.hpp"
 #include "cli/status/job_status.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
 #include "os/process/spawn.hpp"

@@ -1,11 +1,11 @@
 // The books of `--collect` have no checksums, so whatever decodes must also be safe to use.
-#include "agent/results/books.hpp"
-#include "agent/results/manifest_update.hpp"
-#include "agent/results/request_file.hpp"
 #include "cli/remote/results/coverage.hpp"
 #include "cli/remote/results/from_0_3.hpp"
 #include "cli/remote/results/history.hpp"
 #include "cli/remote/results/marks.hpp"
+#include "files/results/books.hpp"
+#include "files/results/manifest_update.hpp"
+#include "files/results/request_file.hpp"
 #include "harness.hpp"
 
 using namespace polder;

@@ -3,14 +3,14 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "agent/drill/network_faults.hpp"
-#include "agent/inputs/ledger/ledger.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "agent/output/report.hpp"
-#include "agent/results/request_file.hpp"
 #include "cli/remote/survey.hpp"
 #include "cli/remote/transport/assignment.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "control/discovery/greeting.hpp"
+#include "files/inputs/ledger/ledger.hpp"
+#include "files/results/request_file.hpp"
 #include "model/codec.hpp"
 #include "os/ipc/envelope.hpp"
 #include "os/net/connect.hpp"

@@ -3,12 +3,12 @@
 // agent's notes on its workers' files.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "agent/changes/notebook.hpp"
 #include "agent/disk/folder.hpp"
-#include "agent/inputs/files/digests.hpp"
-#include "agent/inputs/ledger/ledger_log.hpp"
-#include "agent/inputs/ledger/saved_ledger.hpp"
 #include "agent/output/cause_files.hpp"
+#include "files/changes/notebook.hpp"
+#include "files/inputs/files/digests.hpp"
+#include "files/inputs/ledger/ledger_log.hpp"
+#include "files/inputs/ledger/saved_ledger.hpp"
 #include "harness.hpp"
 #include "image/files/note.hpp"
 #include "model/operations.hpp"

@@ -9,12 +9,12 @@
 #include <random>
 #include <thread>
 
-#include "agent/results/block_reader.hpp"
-#include "agent/results/books.hpp"
 #include "cli/remote/results/file_receiver.hpp"
 #include "cli/remote/results/file_sender.hpp"
 #include "cli/remote/results/launcher_results.hpp"
 #include "cli/remote/results/marks.hpp"
+#include "files/results/block_reader.hpp"
+#include "files/results/books.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 

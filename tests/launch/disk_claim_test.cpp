@@ -5,13 +5,13 @@
 #include <asio/ip/tcp.hpp>
 #include <fstream>
 
-#include "agent/disk/lock.hpp"
 #include "agent/disk/stored_form.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/output/receipt.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/lines/streams.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::remote {

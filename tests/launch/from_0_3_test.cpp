@@ -4,10 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "agent/results/books.hpp"
-#include "agent/results/notices.hpp"
-#include "agent/results/request_file.hpp"
 #include "cli/remote/results/marks.hpp"
+#include "files/results/books.hpp"
+#include "files/results/notices.hpp"
+#include "files/results/request_file.hpp"
 
 namespace polder::remote {
 namespace {

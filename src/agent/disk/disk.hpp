@@ -8,8 +8,8 @@
 
 #include "agent/disk/archive.hpp"
 #include "agent/disk/archive_claim.hpp"
-#include "agent/disk/disk_watch.hpp"
 #include "agent/disk/record_guard.hpp"
+#include "os/files/disk_watch.hpp"
 #include "os/files/reserve.hpp"
 #include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "agent/disk/disk_watch.hpp"
+#include "os/files/disk_watch.hpp"
 #include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"
 

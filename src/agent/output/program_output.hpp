@@ -5,12 +5,12 @@
 #include <atomic>
 #include <deque>
 
-#include "agent/options.hpp"
 #include "agent/output/line_log.hpp"
 #include "agent/output/receipt.hpp"
 #include "agent/output/reporter.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/process/task_thread.hpp"
+#include "protocol/agent_options.hpp"
 
 namespace polder {
 

@@ -6,12 +6,12 @@
 #include <functional>
 
 #include "agent/disk/folder.hpp"
-#include "agent/options.hpp"
 #include "agent/output/echo_filter.hpp"
 #include "agent/output/receipt.hpp"
 #include "agent/output/report.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/process/task_thread.hpp"
+#include "protocol/agent_options.hpp"
 
 namespace polder {
 

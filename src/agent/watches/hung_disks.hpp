@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/options.hpp"
+#include "protocol/agent_options.hpp"
 
 namespace polder {
 

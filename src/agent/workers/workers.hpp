@@ -7,12 +7,12 @@
 #include "agent/drill/own_output.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/host.hpp"
-#include "agent/options.hpp"
 #include "agent/output/reporter.hpp"
 #include "agent/workers/held_saves.hpp"
 #include "agent/workers/seat_table.hpp"
 #include "agent/workers/stacks.hpp"
 #include "os/ipc/worker_process.hpp"
+#include "protocol/agent_options.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/status.hpp"
 

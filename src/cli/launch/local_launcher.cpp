@@ -10,7 +10,6 @@
 
 #include "agent/disk/disk.hpp"
 #include "agent/disk/inspection.hpp"
-#include "agent/disk/lock.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
@@ -19,6 +18,7 @@
 #include "cli/status/job_status.hpp"
 #include "cli/status/remains.hpp"
 #include "cli/terminal.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "os/net/job_key.hpp"
 #include "protocol/lifecycle/ownership.hpp"

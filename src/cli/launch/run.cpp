@@ -7,10 +7,8 @@
 #include <thread>
 
 #include "agent/agent.hpp"
-#include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
 #include "agent/output/kept_lines.hpp"
-#include "agent/results/request_file.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
@@ -27,7 +25,9 @@
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "control/keepers/etcd_program.hpp"
+#include "files/results/request_file.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
 #include "os/net/job_key.hpp"

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/options.hpp"
+#include "protocol/agent_options.hpp"
 #include "protocol/timer.hpp"
 
 namespace CLI {

@@ -7,13 +7,13 @@
 #include <iomanip>
 #include <sstream>
 
-#include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/output/report.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/status/history.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 
 namespace polder {

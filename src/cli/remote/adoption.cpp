@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
@@ -14,6 +13,7 @@
 #include "cli/terminal.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 
 namespace polder::remote {
 namespace {

@@ -2,9 +2,9 @@
 // may stand in for a folder that was lost with its launcher.
 #pragma once
 
-#include "agent/disk/lock.hpp"
 #include "cli/remote/fleet.hpp"
 #include "cli/remote/survey.hpp"
+#include "os/files/directory_lock.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 
 namespace polder::remote {

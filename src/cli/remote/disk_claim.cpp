@@ -12,11 +12,11 @@
 #include <span>
 
 #include "agent/disk/inspection.hpp"
-#include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "cli/remote/finished_jobs.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 

@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "agent/disk/folder.hpp"
-#include "agent/disk/lock.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/status/job_status.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/net/address.hpp"
 

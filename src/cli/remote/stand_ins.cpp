@@ -8,9 +8,9 @@
 #include <csignal>
 
 #include "agent/disk/folder.hpp"
-#include "agent/disk/lock.hpp"
 #include "cli/remote/writers.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 
 namespace polder::remote {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "model/codec.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 

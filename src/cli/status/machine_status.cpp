@@ -1,6 +1,6 @@
 #include "cli/status/machine_status.hpp"
 
-#include "agent/disk/lock.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/net/address.hpp"
 
 namespace polder {

@@ -86,7 +86,7 @@ void map_own_page();
 inline Page* own_page = nullptr;
 
 // Before a worker leaves its position: if it or a child has written there, waits until the agent
-// has noted what those files hold. See agent/results/seal.hpp.
+// has noted what those files hold. See files/results/seal.hpp.
 void await_seal();
 
 // As polder::await_collection.

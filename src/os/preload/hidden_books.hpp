@@ -1,5 +1,5 @@
 // A program does not see the books that `--collect` keeps in its results folder
-// (agent/results/books.hpp). Listings leave them out, and a folder that holds nothing else is
+// (files/results/books.hpp). Listings leave them out, and a folder that holds nothing else is
 // empty.
 #pragma once
 
@@ -8,7 +8,7 @@
 namespace polder::preload {
 
 bool is_books(const char* name);
-bool is_hidden(const char* name);  // those, or a notebook (agent/changes/notebook.hpp)
+bool is_hidden(const char* name);  // those, or a notebook (files/changes/notebook.hpp)
 
 // A relative path starts at the descriptor `folder`.
 bool holds_only_books(int folder, const char* path);  // leaves errno alone

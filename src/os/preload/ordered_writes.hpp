@@ -1,5 +1,5 @@
 // Writes through a descriptor that a replay must not simply repeat, since they go over bytes
-// that are there. The agent hears of them, and says what to leave out. See agent/changes.
+// that are there. The agent hears of them, and says what to leave out. See files/changes.
 #pragma once
 
 #include <sys/types.h>

@@ -1,6 +1,6 @@
 // A file that is opened to read and write is an input until something is written to it. So this
 // library stands in for the calls that write through a descriptor, and tells the agent before the
-// first. See agent/inputs/checker_of_updates.cpp.
+// first. See files/inputs/checker_of_updates.cpp.
 #pragma once
 
 #include <cstdio>

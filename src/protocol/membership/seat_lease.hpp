@@ -1,6 +1,6 @@
 // A machine that has been evicted may not know it yet. So its workers may change files only while
 // its pod is known to count on it, and their successors wait until that is surely over.
-// agent/changes/fence.hpp enforces it. See journal/leases.md.
+// files/changes/fence.hpp enforces it. See journal/leases.md.
 #pragma once
 
 #include "protocol/membership/ring.hpp"

@@ -1,5 +1,5 @@
 // A stretch is what a worker does between two of its positions. Its agent orders changes to files
-// by them (agent/changes, agent/results). The calls cost nothing while no file is changed.
+// by them (files/changes, files/results). The calls cost nothing while no file is changed.
 #pragma once
 
 #include "model/position.hpp"

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "agent/results/stay.hpp"
+#include "files/results/stay.hpp"
 #include "model/shape.hpp"
 
 namespace polder::remote {

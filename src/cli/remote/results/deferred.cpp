@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "agent/results/books.hpp"
-#include "agent/results/request_file.hpp"
+#include "files/results/books.hpp"
+#include "files/results/request_file.hpp"
 
 namespace polder::remote {
 

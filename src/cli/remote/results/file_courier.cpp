@@ -1,8 +1,8 @@
 #include "cli/remote/results/file_courier.hpp"
 
-#include "agent/results/request_file.hpp"
 #include "cli/remote/results/deferred.hpp"
 #include "cli/remote/results/from_0_3.hpp"
+#include "files/results/request_file.hpp"
 
 namespace polder::remote {
 namespace {

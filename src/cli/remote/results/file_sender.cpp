@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "agent/results/block_reader.hpp"
-#include "agent/results/books.hpp"
 #include "cli/remote/results/marks.hpp"
+#include "files/results/block_reader.hpp"
+#include "files/results/books.hpp"
 
 namespace polder::remote {
 namespace {

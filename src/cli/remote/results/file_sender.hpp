@@ -4,9 +4,9 @@
 
 #include <deque>
 
-#include "agent/disk/lock.hpp"
 #include "cli/remote/results/result_messages.hpp"
 #include "cli/remote/transport/order.hpp"
+#include "os/files/directory_lock.hpp"
 
 namespace polder::remote {
 

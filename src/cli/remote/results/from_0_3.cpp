@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "agent/results/books.hpp"
-#include "agent/results/request_file.hpp"
 #include "cli/remote/results/deferred.hpp"
 #include "cli/remote/results/file_sender.hpp"
 #include "cli/remote/results/marks.hpp"
+#include "files/results/books.hpp"
+#include "files/results/request_file.hpp"
 
 namespace polder::remote::from_0_3 {
 namespace {

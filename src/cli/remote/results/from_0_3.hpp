@@ -3,8 +3,8 @@
 // notice from before all runs, in that order. Nothing else reads those formats.
 #pragma once
 
-#include "agent/results/stay.hpp"
 #include "cli/remote/transport/order.hpp"
+#include "files/results/stay.hpp"
 
 namespace polder::remote::from_0_3 {
 

@@ -2,7 +2,7 @@
 // wins, which race, and what to make of the file that has the name now. There is no I/O here.
 #pragma once
 
-#include "agent/results/manifest.hpp"
+#include "files/results/manifest.hpp"
 
 namespace polder::remote {
 

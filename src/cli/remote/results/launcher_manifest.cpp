@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "agent/results/block_reader.hpp"
-#include "agent/results/books.hpp"
-#include "agent/results/request_file.hpp"
+#include "files/results/block_reader.hpp"
+#include "files/results/books.hpp"
+#include "files/results/request_file.hpp"
 #include "os/files/paths.hpp"
 
 namespace polder::remote {

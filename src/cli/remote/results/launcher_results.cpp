@@ -5,11 +5,11 @@
 
 #include <condition_variable>
 
-#include "agent/results/books.hpp"
 #include "cli/remote/results/coverage.hpp"
 #include "cli/remote/results/from_0_3.hpp"
 #include "cli/remote/results/marks.hpp"
 #include "cli/remote/results/relay_results.hpp"
+#include "files/results/books.hpp"
 
 namespace polder::remote {
 namespace {

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <random>
 
-#include "agent/results/books.hpp"
+#include "files/results/books.hpp"
 #include "os/files/folder_listing.hpp"
 #include "os/net/address.hpp"
 

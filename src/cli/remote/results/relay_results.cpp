@@ -1,9 +1,9 @@
 #include "cli/remote/results/relay_results.hpp"
 
-#include "agent/disk/lock.hpp"
-#include "agent/results/books.hpp"
-#include "agent/results/request_file.hpp"
 #include "cli/remote/results/deferred.hpp"
+#include "files/results/books.hpp"
+#include "files/results/request_file.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/net/address.hpp"
 
 namespace polder::remote {

@@ -5,9 +5,9 @@
 
 #include <random>
 
-#include "agent/results/block_reader.hpp"
-#include "agent/results/books.hpp"
 #include "cli/terminal.hpp"
+#include "files/results/block_reader.hpp"
+#include "files/results/books.hpp"
 #include "os/files/writers.hpp"
 
 namespace polder::remote {

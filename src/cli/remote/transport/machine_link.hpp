@@ -2,7 +2,6 @@
 // the agent's report there, prints its lines, and passes signals on. It never waits for the host.
 #pragma once
 
-#include "agent/disk/lock.hpp"
 #include "cli/remote/lines/stand_in_lines.hpp"
 #include "cli/remote/results/stand_in_results.hpp"
 #include "cli/remote/slurm.hpp"
@@ -10,6 +9,7 @@
 #include "cli/remote/transport/awake_clock.hpp"
 #include "cli/remote/transport/call.hpp"
 #include "cli/remote/transport/tether.hpp"
+#include "os/files/directory_lock.hpp"
 
 namespace polder::remote {
 

@@ -8,9 +8,7 @@
 #include <thread>
 
 #include "agent/disk/folder.hpp"
-#include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
-#include "agent/results/request_file.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
 #include "cli/launch/network_choice.hpp"
@@ -23,7 +21,9 @@
 #include "cli/remote/transport/sole_relay.hpp"
 #include "cli/remote/transport/wire.hpp"
 #include "cli/status/job_status.hpp"
+#include "files/results/request_file.hpp"
 #include "model/errors.hpp"
+#include "os/files/directory_lock.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
 #include "os/process/process.hpp"

@@ -9,9 +9,9 @@ The aim was a product that hardly grows, and a smaller file layer. Both were mis
 | lines | `40150740` | now |
 |---|---|---|
 | src, apps, python and include | 148,748 | about 155,200 |
-| the file layer: `files/changes`, `files/inputs`, `files/results`, `os/preload`, `worker/loops`, `image/files` | 22,369 | about 24,700 |
+| the file layer: `agent/changes`, `agent/inputs`, `agent/results`, `os/preload`, `worker/loops`, `image/files` | 22,369 | about 24,700 |
 
-Each rule deleted less than had been estimated. The notes are still needed for shared files and old saves, so own files came on top of them. The move under `src/files/`, with one record of a file's version and real messages to the agent, has not begun.
+Each rule deleted less than had been estimated. The notes are still needed for shared files and old saves, so own files came on top of them. The move under `src/files/` and real messages to the agent [came later](one-file-layer.md).
 
 ## What the rules did to each other
 

@@ -102,9 +102,21 @@ void expect_reference_bits_with_short_steps(Problem problem) {
   kernel::use_instruction_set(kernel::instruction_sets().front());
 }
 
+// With a given step.
+std::vector<Problem> problems_for_strides() {
+  std::vector problems{synthetic_problem("basin", 203, 100, 2), puddles(30, 600, 40), wet_hills()};
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    Problem& sea = problems.emplace_back(quiet_sea(seed));
+    sea.time_step = 0.7;
+    sea.duration = 100;
+    if (seed % 3 == 0) sea.air = with_surge(sea).air;
+    if (seed % 3 == 1) sea.inflows.clear();
+  }
+  return problems;
+}
+
 TEST(Model, GivesTheReferenceBitsAndSurveysWithStrides) {
-  for (const Problem& given :
-       {synthetic_problem("basin", 203, 100, 2), puddles(30, 600, 40), wet_hills()}) {
+  for (const Problem& given : problems_for_strides()) {
     Problem problem = given;
     problem.time_step.reset();
     const Window grid = problem.grid();
@@ -112,6 +124,7 @@ TEST(Model, GivesTheReferenceBitsAndSurveysWithStrides) {
     const WaterBuffer next(grid.grown(1));
     Reference reference(problem);
     Model model(problem);
+    std::uint64_t draws = 0;
     for (Clock clock(given); !clock.finished(given);) {
       const Tick tick = clock.next(given);
       copy(reference.water(), old.water(), grid);
@@ -119,9 +132,15 @@ TEST(Model, GivesTheReferenceBitsAndSurveysWithStrides) {
       const std::uint64_t expected = digest(reference.water(), grid);
       for (const std::string& name : kernel::instruction_sets()) {
         kernel::use_instruction_set(name);
-        const auto outcome = model.step(model.terms(tick, grid), reference.ground(), old.water(),
-                                        next.water(), grid);
-        ASSERT_EQ(outcome.found.speed, speed) << name;
+        const Model::Terms terms = model.terms(tick, grid);
+        const auto draw = [&](Index most) { return static_cast<Index>(mix(++draws) % most); };
+        const Window middle = grid & Window{draw(9), draw(40), 9 + draw(30), 40 + draw(600)};
+        Survey found =
+            model.step(terms, reference.ground(), old.water(), next.water(), middle).found;
+        for (const Window& box : grid.around(middle))
+          found =
+              found | model.step(terms, reference.ground(), old.water(), next.water(), box).found;
+        ASSERT_EQ(found.speed, speed) << name;
         ASSERT_EQ(digest(next.water(), grid), expected) << name << " at " << tick.number;
       }
     }

@@ -164,4 +164,30 @@ inline Problem with_structures(Problem problem) {
   return problem;
 }
 
+// A weak tide comes over shoals, and past rocks, to a beach with a river and rain.
+inline Problem quiet_sea(std::uint64_t seed) {
+  const auto draw = [seed](std::uint64_t number) {
+    return static_cast<double>(mix(mix(seed) + number) % 1000) / 1000;
+  };
+  const auto bed = [=](Index row, Index column) {
+    const double shoal = 0.4 * draw(0) * std::sin(0.11 * column + 0.3 * row);
+    const double beach = std::max(column - 70.0, 0.0) / 25;
+    return draw(100 + 200 * row + column) < 0.002 ? kWall
+                                                  : (6 + 24 * draw(1)) * (shoal + beach - 1);
+  };
+  Series tide;
+  for (int time = 0; time <= 900; time += 10)
+    tide.put(time, 0.15 * draw(2) * (1 - std::cos(time / (60 + 240 * draw(3)))));
+  return {.rows = 20,
+          .columns = 110,
+          .cell_size = 25,
+          .bed = field_of(bed),
+          .manning = static_cast<float>(0.02 + 0.03 * draw(4)),
+          .initial_level = 0,
+          .duration = 900,
+          .inflows = {{{{8, 80, 10, 82}}, Series::constant(100 * draw(5))}},
+          .levels = {{.edge = Edge::kWest, .points = {{tide}}}},
+          .rains = {{{3, 30, 17, 110}, Series::constant(1e-5)}}};
+}
+
 }  // namespace flood

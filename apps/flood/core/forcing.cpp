@@ -111,7 +111,8 @@ Forcing::Forcing(const Problem& problem)
 Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   Dose dose{.tick = tick,
             .step = {tick.length, problem_.cell_size, problem_.dry_depth, tick.deep,
-                     problem_.time_step ? 0 : scheme::beat_of(tick.number)},
+                     problem_.time_step ? 0 : scheme::beat_of(tick.number),
+                     !problem_.time_step && problem_.lets_slack_water_glide},
             .showers = rainfall_.showers(tick, cells),
             .drains = outflows_.drains_in(cells),
             .weather = air_.weather(tick, cells)};

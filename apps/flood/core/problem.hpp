@@ -255,11 +255,12 @@ struct Problem {
   float infiltration = 0;      // m/s
   Field infiltration_field;    // if set, replaces `infiltration`
 
-  double start_time = 0;            // where the earlier run ended
-  double duration = 0;              // from time 0
-  std::optional<double> time_step;  // chosen as the run goes if absent
-  double gauge_every = 0;           // 0 reports only the start and the end
-  double frame_every = 0;           // 0 writes no frames
+  double start_time = 0;               // where the earlier run ended
+  double duration = 0;                 // from time 0
+  std::optional<double> time_step;     // chosen as the run goes if absent
+  bool lets_slack_water_glide = true;  // with a chosen step. Off only to measure that rule's error
+  double gauge_every = 0;              // 0 reports only the start and the end
+  double frame_every = 0;              // 0 writes no frames
 
   std::vector<Inflow> inflows;
   std::vector<Level> levels;

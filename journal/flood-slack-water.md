@@ -3,7 +3,12 @@
 ## The problem
 
 On real machines with AVX2, a cell of `coast` took 17 ns at the median, and the kernel was most of the forecast's time. The aim was twice the speed.
-[The last attempt](flood-open-water.md) had gained 5%. **The aim is missed again:** RESULT
+[The last attempt](flood-open-water.md) had gained 5%. **The aim is missed again:** on a busy Xeon with AVX2, whole commands are 1.16 to 1.22 times as fast.
+
+| seconds of CPU, one run each, sharing a core | before | one pass | and slack water |
+|---|---|---|---|
+| the strip below, from 700 to 1,000 s. Loading takes about 1.3 | 12.4 | 11.5 | 10.2 |
+| `coast` with 1,600² cells, 300 s | 10.7 | | 9.2 |
 
 A small `coast` has other shares of land and sea than a large one. So we timed a *strip* of 8,192 by 320 cells, cut from `bench/coast.py --cells 8192 --seed 7`: rows 2,900 to 3,155, and 64 rows of canyons from row 900, with the tide on its west edge only.
 At 700 s it is 54% films of rain, all with strides of 8. 22% is sea with a stride of 1, 2% takes short steps, and 15% is dry or wall.
@@ -55,6 +60,8 @@ On large cells it is 0.004 mm against 0.004 to 0.008, and does not depend on the
 
 **Two worst cells exceed the bound:** 0.52 mm against 0.14 in one gap, and 10.9 against 7.2 on one coast, whose run takes one step fewer.
 The scheme without the rule does the same, in the same cells, if Manning's n changes in its fifth or sixth digit: 0.51 and 10.9 mm. So we count them as rounding, and the rule is on.
+
+On 112 real EPYC machines, a median cell took 8.3 ns without the rule and 5.8 with a first form of it, which had the limit of 125 mm/s. The stencil also differed between those two runs.
 
 **The gain is only in water that hardly moves:** lakes, and a sea before the tide or a surge arrives. That is three quarters of the strip's sea at 700 s, since the large `coast` has inland seas and is short. A tidal sea that has run for hours gains next to nothing.
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,8 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     """Tests that run side by side are spread over the cores. Each has two, so that races show."""
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:  # under nohup, which jobs must not inherit
+        signal.signal(signal.SIGHUP, lambda *_: None)
     if lane := getattr(config, "workerinput", None):
         cores = sorted(os.sched_getaffinity(0))
         share = max(len(cores) // lane["workercount"], 1)

@@ -62,6 +62,7 @@ class Agent {
   void carry_out(effect::StartWorker&);
   void carry_out(effect::StopWorker&);
   void carry_out(effect::ExamineWorker&) {}
+  void carry_out(effect::Redial&) {}  // its links have no connections that could stick
   void carry_out(effect::TellWorker&);
   void carry_out(effect::Transact&);
   void carry_out(effect::ListStore&);

@@ -467,6 +467,11 @@ void Driver::perform(effect::Transmit effect) {
   network_faults_ ? network_faults_->send(std::move(effect)) : transmit(std::move(effect));
 }
 
+void Driver::perform(const effect::Redial& effect) {
+  const std::string state = network_->redial(effect.address, effect.with_bulk_lane);
+  perform(effect::Note{"redial", "nothing got further with " + effect.address + ": " + state});
+}
+
 void Driver::transmit(effect::Transmit effect) {
   turn_watch_.count(effect.frame);
   network_->send(effect.address, effect.lane, std::move(effect.frame));

@@ -75,6 +75,7 @@ class Driver {
   void perform(effect::Transmit effect);
   void perform(effect::StartWorker effect);
   void start_worker(to_worker::Start& start);
+  void perform(const effect::Redial& effect);
   void perform(effect::StopWorker effect);
   void perform(effect::ExamineWorker effect) { workers_.examine(effect.rank); }
   void perform(effect::TellWorker effect);

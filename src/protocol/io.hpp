@@ -186,6 +186,12 @@ struct Transmit {
   Frame frame;
 };
 
+// Drop the step lane's connections to that machine, and dial again. Frames on them may be lost.
+struct Redial {
+  std::string address;
+  bool with_bulk_lane = false;
+};
+
 struct StartWorker {
   Rank rank{};
 };
@@ -298,7 +304,7 @@ struct TryDisk {};
 }  // namespace effect
 
 using Effect =
-    std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::ExamineWorker,
+    std::variant<effect::Transmit, effect::Redial, effect::StartWorker, effect::StopWorker, effect::ExamineWorker,
                  effect::TellWorker, effect::Transact, effect::ListStore, effect::ChooseKeepers,
                  effect::WriteFile, effect::ReadFile, effect::DeleteFile, effect::WriteRecord,
                  effect::WriteCauses, effect::Spill, effect::Print, effect::DeliverResults,

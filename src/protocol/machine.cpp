@@ -555,7 +555,11 @@ void Machine::Parts::check_links() {
   std::erase_if(troubles, [&](MachineId id) {
     return !post.last_heard(id) && post.unanswered(id) < wake_time(context_.settings);
   });
-  for (const Waits::Stall& stall : stalls) troubles.push_back(stall.peer.id);
+  for (const Waits::Stall& stall : stalls) {
+    troubles.push_back(stall.peer.id);
+    if (stall.length > kLongestStall && post.heard_within(stall.peer.id, kShortestStall))
+      link_judge_.redial(stall.peer);
+  }
   std::ranges::copy(post.waits().doubted(), std::back_inserter(troubles));
   link_judge_.think(troubles, !pod_member_ || pod_member_->is_empty_handed());
   if (link_judge_.is_mending()) return;

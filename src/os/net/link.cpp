@@ -1,5 +1,9 @@
 #include "os/net/link.hpp"
 
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <asio/post.hpp>
@@ -48,10 +52,13 @@ void Link::receive() {
   }
   if (!socket_.is_open()) return;
   const std::span<std::byte> space = tls_->input_space();
+  is_reading_ = true;
   socket_.async_read_some(asio::buffer(space.data(), space.size()),
                           [self = shared_from_this()](std::error_code error, std::size_t size) {
                             if (error || !self->socket_.is_open()) return self->fail();
                             self->was_used_ = true;
+                            self->is_reading_ = false;
+                            self->bytes_received_ += size;
                             self->counters_.bytes_received += size;
                             self->tls_->input_filled(size);
                             self->receive();
@@ -112,8 +119,28 @@ bool Link::write_output() {
       ::send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN;
   counters_.bytes_sent += static_cast<std::size_t>(count);
+  bytes_sent_ += static_cast<std::size_t>(count);
   tls_->output_sent(static_cast<std::size_t>(count));
   return true;
+}
+
+std::string Link::describe() {
+  const int socket = socket_.native_handle();
+  int unread = 0;
+  int unacknowledged = 0;
+  ::ioctl(socket, FIONREAD, &unread);
+  ::ioctl(socket, TIOCOUTQ, &unacknowledged);
+  tcp_info tcp{};
+  socklen_t size = sizeof tcp;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &tcp, &size);
+  return fmt::format(
+      "sent {} bytes, with {} frames and {} bytes to go and {} write due; received {} bytes, {} of "
+      "them of the next frame, with {} read due. TCP: state {}, {} bytes unread, {} "
+      "unacknowledged, {} retransmits, {} probes, last sent {} ms ago, last received {} ms ago",
+      bytes_sent_, writer_.frames(), tls_->output().size(), will_write_ ? "a" : "no",
+      bytes_received_, bytes_of_frame_, is_reading_ ? "a" : "no", tcp.tcpi_state, unread,
+      unacknowledged, tcp.tcpi_total_retrans, tcp.tcpi_probes, tcp.tcpi_last_data_sent,
+      tcp.tcpi_last_data_recv);
 }
 
 void Link::say_goodbye() {

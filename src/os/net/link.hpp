@@ -39,6 +39,8 @@ class Link : public std::enable_shared_from_this<Link> {
   void say_goodbye();
   void close();
 
+  std::string describe();  // for whoever must find out why it was stuck
+
   bool take_was_used() { return std::exchange(was_used_, false); }
 
  private:
@@ -60,6 +62,9 @@ class Link : public std::enable_shared_from_this<Link> {
   std::size_t bytes_of_frame_ = 0;  // that is being read
   Time next_flow_notice_;
   bool will_write_ = false;
+  bool is_reading_ = false;
+  std::uint64_t bytes_sent_ = 0;
+  std::uint64_t bytes_received_ = 0;
   bool was_used_ = true;
 };
 

@@ -1,5 +1,7 @@
 #include "os/net/link_pool.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace polder {
@@ -44,6 +46,23 @@ void LinkPool::send(const std::string& address, Frame frame) {
 
 void LinkPool::dial(const std::string& address, Peer& peer) {
   if (!std::exchange(peer.dialling, true)) handlers_.dial(address);
+}
+
+std::string LinkPool::redial(const std::string& address) {
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return "no link";
+  Peer& peer = found->second;
+  std::string state = fmt::format("the {} has {} frames waiting{}",
+                                  options_.address > address ? "follower" : "chooser",
+                                  peer.waiting.size(), peer.dialling ? " and is dialling" : "");
+  for (const Line& line : std::exchange(peer.lines, {})) {
+    state += fmt::format(". {} link: {}", line.link.get() == peer.current ? "Current" : "Other",
+                         line.link->describe());
+    line.link->close();
+  }
+  peer.current = nullptr;
+  dial(address, peer);
+  return state;
 }
 
 void LinkPool::dialled(const std::string& address, Dialled result) {

@@ -32,6 +32,7 @@ class LinkPool : public std::enable_shared_from_this<LinkPool> {
   void send(const std::string& address, Frame frame);
   void dialled(const std::string& address, Dialled result);
   void accepted(Connection connection);
+  std::string redial(const std::string& address);  // as in Network
 
   LinkCounters counters;
 

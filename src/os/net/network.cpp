@@ -99,6 +99,12 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     }
   }
 
+  std::string redial(const std::string& address, bool with_bulk_lane) {
+    for (Strand& strand : std::span(strands_).first(with_bulk_lane ? kMaxStripes : 0))
+      asio::post(*strand.loop, [&strand, address] { strand.link_pool->redial(address); });
+    return step_->redial(address);
+  }
+
   const std::string& address() const { return address_; }
 
   Traffic traffic(Lane lane) const {
@@ -233,6 +239,10 @@ const std::string& Network::address() const { return parts_->address(); }
 
 void Network::send(const std::string& address, Lane lane, Frame frame) {
   parts_->send(address, lane, std::move(frame));
+}
+
+std::string Network::redial(const std::string& address, bool with_bulk_lane) {
+  return parts_->redial(address, with_bulk_lane);
 }
 
 Network::Traffic Network::traffic(Lane lane) const { return parts_->traffic(lane); }

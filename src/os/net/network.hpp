@@ -46,6 +46,9 @@ class Network {
   // links keep empty frames for themselves, so a frame must hold something.
   void send(const std::string& address, Lane lane, Frame frame);
 
+  // Closes the links to that peer, and dials again. Returns how those of the step lane stood.
+  std::string redial(const std::string& address, bool with_bulk_lane);
+
   struct Traffic {
     std::uint64_t bytes_sent = 0;
     std::uint64_t bytes_received = 0;

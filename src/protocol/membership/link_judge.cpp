@@ -17,6 +17,10 @@ constexpr Duration kDisputeGap = 250ms;
 // A step lane that has choked on a frame is dialled again within this.
 constexpr Duration kWordLapses = 3s;
 
+constexpr Duration kLongestEcho = 1500ms;
+constexpr Duration kFirstRedialGap = 5s;
+constexpr Duration kRedialsLapse = 2min;
+
 // A machine that has won one case, and soon has another, is the likelier cause of both.
 constexpr Duration kVerdictLapses = 5min;
 
@@ -38,11 +42,29 @@ void LinkJudge::receive(const Contact& from, const LinkWord& word) {
 }
 
 void LinkJudge::receive(const Contact& from, const Sounding& sounding) {
+  if (sounding.wants_redial) return redial(from);
+  const Lane lane = sounding.ballast.empty() ? Lane::kStep : Lane::kBulk;
   if (!sounding.is_echo)
-    return context_.post.send(from, LinkWord{Sounding{true, sounding.ballast}}, Lane::kBulk);
-  if (const auto found = sounded_.find(from.id); found != sounded_.end())
+    return context_.post.send(from, LinkWord{Sounding{true, sounding.ballast}}, lane);
+  if (const auto found = sounded_.find(from.id); found != sounded_.end() && lane == Lane::kBulk)
     found->second.unechoed_since = context_.now;
-  if (cases_.erase(from.id) > 0 && seated(context_.self.id)) sickness_.clear();
+  const auto found = cases_.find(from.id);
+  if (found == cases_.end()) return;
+  Case& trial = found->second;
+  if (lane == Lane::kStep) trial.has_step_echo = true;
+  if (lane == Lane::kBulk && !trial.first_bulk_echo) trial.first_bulk_echo = context_.now;
+  if (!trial.first_bulk_echo || !trial.has_step_echo) return;
+  cases_.erase(found);
+  if (seated(context_.self.id)) sickness_.clear();
+}
+
+void LinkJudge::redial(const Endpoint& peer) {
+  Redials& earlier = redials_[peer.id];
+  if (earlier.gap > Duration() && context_.now < earlier.last + earlier.gap) return;
+  const bool is_first = earlier.gap == Duration();
+  earlier = {context_.now, is_first ? kFirstRedialGap : 2 * earlier.gap};
+  context_.emit(effect::Redial{peer.address, !is_first});
+  context_.post.send(Contact(peer), LinkWord{Sounding{.wants_redial = true}}, Lane::kBulk);
 }
 
 void LinkJudge::receive(const Contact& from, const Dispute& dispute) {
@@ -81,6 +103,7 @@ void LinkJudge::think(const std::vector<MachineId>& troubles, bool is_empty_hand
   const Time now = context_.now;
   std::erase_if(sounded_, [&](const auto& one) { return now - one.second.asked > kWordLapses; });
   std::erase_if(past_verdicts_, [&](const auto& one) { return now - one.second > kVerdictLapses; });
+  std::erase_if(redials_, [&](const auto& one) { return now - one.second.last > kRedialsLapse; });
   std::erase_if(cases_, [&](const auto& one) {
     const Case& trial = one.second;
     // Its trouble has passed, but other links may have been waiting for their turn.
@@ -92,6 +115,7 @@ void LinkJudge::think(const std::vector<MachineId>& troubles, bool is_empty_hand
   for (auto& [peer, trial] : cases_) {
     if (std::ranges::count(troubles, peer) > 0) trial.renewed = now;
     sound(trial.peer);
+    sound_step_lane(trial);
     for (const auto& [id, witness] : trial.witnesses) sound(witness);
     if (trial.is_own && now - trial.opened > kSoundingGap / 2) plead(trial);
   }
@@ -124,6 +148,14 @@ void LinkJudge::sound(const Contact& machine) {
   sounded.asked = context_.now;
   context_.post.send(machine, LinkWord{Sounding{false, std::string(kSoundingBytes, '\0')}},
                      Lane::kBulk);
+}
+
+void LinkJudge::sound_step_lane(Case& trial) {
+  if (trial.has_step_echo) return;
+  if (trial.sounding_steps.allows(context_.now, kSoundingGap))
+    context_.post.send(trial.peer, LinkWord{Sounding{}});
+  if (trial.first_bulk_echo && context_.now - *trial.first_bulk_echo > kLongestEcho)
+    redial(Contact(trial.peer));
 }
 
 void LinkJudge::plead(Case& trial) {

@@ -348,11 +348,12 @@ struct Overdue {
   POLDER_FIELDS(ward)
 };
 
-// Tries a link with a frame of several full packets.
+// Tries a lane of a link: the bulk lane with a frame of several full packets.
 struct Sounding {
   bool is_echo = false;
-  std::string ballast;
-  POLDER_FIELDS(is_echo, ballast)
+  std::string ballast;        // none on the step lane, which it might choke
+  bool wants_redial = false;  // the receiver's end of a connection may be the one that is stuck
+  POLDER_FIELDS(is_echo, ballast, wants_redial)
 };
 
 // What speaks for letting one end of a broken link go.

@@ -14,6 +14,8 @@ namespace polder {
 
 // Shorter ones are everyday delays.
 inline constexpr Duration kShortestStall = std::chrono::seconds(1);
+// After this, the link is dialled again.
+inline constexpr Duration kLongestStall = std::chrono::seconds(5);
 
 // Something that is ready at one end of a link, and wanted at the other. No wait for a worker is
 // one.

@@ -18,5 +18,6 @@ A launcher knows which hosts have failed, and small jobs have exactly three mach
 - Three failure domains in each pod. A resume accepts two, but a new job has nothing to lose by waiting.
 - Most of the founders, which keep a job from beginning twice.
 - Most of its machines. A few blank disks may belong to a job whose save is on the missing hosts. For the same reason, agents that are told of a former job never start short.
+- All of its machines, if `--start-over` would discard a save. The first version lacked this rule, and an older test found three of four agents discarding one.
 
 Machines that leave with notice needed no change: a pod grants drains down to two domains, and stops the job with a save after that.

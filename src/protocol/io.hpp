@@ -304,10 +304,10 @@ struct TryDisk {};
 }  // namespace effect
 
 using Effect =
-    std::variant<effect::Transmit, effect::Redial, effect::StartWorker, effect::StopWorker, effect::ExamineWorker,
-                 effect::TellWorker, effect::Transact, effect::ListStore, effect::ChooseKeepers,
-                 effect::WriteFile, effect::ReadFile, effect::DeleteFile, effect::WriteRecord,
-                 effect::WriteCauses, effect::Spill, effect::Print, effect::DeliverResults,
-                 effect::Note, effect::Exit, effect::TryDisk>;
+    std::variant<effect::Transmit, effect::Redial, effect::StartWorker, effect::StopWorker,
+                 effect::ExamineWorker, effect::TellWorker, effect::Transact, effect::ListStore,
+                 effect::ChooseKeepers, effect::WriteFile, effect::ReadFile, effect::DeleteFile,
+                 effect::WriteRecord, effect::WriteCauses, effect::Spill, effect::Print,
+                 effect::DeliverResults, effect::Note, effect::Exit, effect::TryDisk>;
 
 }  // namespace polder

@@ -61,6 +61,7 @@ std::string LinkPool::redial(const std::string& address) {
     line.link->close();
   }
   peer.current = nullptr;
+  peer.dialling = false;  // that may be what is stuck
   dial(address, peer);
   return state;
 }

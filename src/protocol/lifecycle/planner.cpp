@@ -152,6 +152,10 @@ Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteer
           .was_before_a_run = true};
 }
 
+bool has_a_save(const Volunteer& disk) {
+  return disk.record && !disk.record->finished && disk.record->job_save > Superstep{};
+}
+
 // A job keeps its seats, and makes do with machines for the copies of each pod. A new one takes the
 // promise's domains, and most of its machines: blank disks that are few may belong to a saved job.
 std::size_t fewest_machines(const Settings& settings, bool goes_on) {
@@ -346,7 +350,10 @@ std::variant<KeepWaiting, Plan, Ending> plan_with(const Settings& settings,
     return KeepWaiting{};
   plan.run = name_run(plan.link, past.latest_run, random);
   plan.entries.try_emplace(kTimelineEntry, NamedEntry{plan.run});
-  const std::size_t fewest = fewest_machines(settings, goes_on(past, plan));
+  // No save is discarded without all machines, or the missing could hold it for the job's.
+  const bool discards = !goes_on(past, plan) && std::ranges::any_of(volunteers, has_a_save);
+  const std::size_t fewest =
+      discards ? settings.machines : fewest_machines(settings, goes_on(past, plan));
   if (!obstacle) obstacle = leave_out_strangers(settings, plan, fewest, volunteers);
   if (obstacle && (patient || (obstacle->may_pass && quiet < settings.cut_off)))
     return KeepWaiting{};

@@ -18,8 +18,8 @@ class LinkJudge {
   // Call it once in a heartbeat. `troubles` are the peers with which nothing gets further.
   void think(const std::vector<MachineId>& troubles, bool is_empty_handed);
 
-  // For a peer that lives. A connection may be stuck although TCP finds nothing wrong, so this comes
-  // before any verdict. It does so ever more rarely, as a link may only be slow.
+  // For a peer that lives. A connection may be stuck although TCP finds nothing wrong, so this
+  // comes before any verdict. It does so ever more rarely, as a link may only be slow.
   void redial(const Endpoint& peer);
 
   // Whether a verdict is under way, which may yet spare the job a halt.

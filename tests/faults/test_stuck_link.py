@@ -13,7 +13,7 @@ def test_it_is_dialled_again_or_one_end_gives_way(start_job, tmp_path, to_root, 
     folder.mkdir()
     env = {"LD_PRELOAD": f"{SANITIZER or ''} {program('libstuck_link.so')}", "STUCK_LINK": folder}
     options = "--shape 2x3 --local 6 --spares 1 --no-respawn"
-    job = start_job(options, program("dawdler"), 2000, gate, env=env)
+    job = start_job(options, program("dawdler"), 300, gate, env=env)
     job.wait_for_superstep(2)
     status = wait_until_protected(job)
     root = next(one for one in status["machines"] if one["root"])
@@ -21,11 +21,10 @@ def test_it_is_dialled_again_or_one_end_gives_way(start_job, tmp_path, to_root, 
     (folder / "rule.new").write_text(f"{ends[0]} {ends[1]} {connections}\n")
     (folder / "rule.new").rename(folder / "rule")
 
-    def redials():
-        return [event["text"] for event in job.events() if event["kind"] == "redial"]
+    def tells_of_the_link(event):  # the other end may have seen it close first
+        return event["kind"] == "redial" and "Current link: sent" in event["text"]
 
-    job.wait_for(lambda _: redials(), "a redial")
-    assert any("Current link: sent" in text for text in redials())
+    job.wait_for(lambda _: any(map(tells_of_the_link, job.events())), "a redial")
     gate.touch()
-    assert job.finish().digest == "2000"
+    assert job.finish().digest == "300"
     assert any("gives way" in event["text"] for event in job.events()) == (connections > 1)

@@ -38,7 +38,7 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     """Tests that run side by side are spread over the cores. Each has two, so that races show."""
-    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:  # under nohup, which jobs must not inherit
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:  # jobs must not inherit nohup
         signal.signal(signal.SIGHUP, lambda *_: None)
     if lane := getattr(config, "workerinput", None):
         cores = sorted(os.sched_getaffinity(0))

@@ -1,6 +1,6 @@
 #include "model/window.hpp"
 
-#include "model/snapshot.hpp"
+#include "model/stagger.hpp"
 
 namespace polder {
 namespace {
@@ -11,7 +11,11 @@ std::uint64_t alignment_for(std::uint64_t bytes) {
   return bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes;
 }
 
-std::uint64_t stride_for(std::uint64_t bytes) { return round_up(bytes, alignment_for(bytes)); }
+// From the first buffer to the second.
+std::uint64_t stride_for(std::uint64_t bytes) {
+  if (bytes < kStaggerPeriodBytes) return bytes;
+  return round_up(bytes, kStaggerPeriodBytes) + stagger_bytes(1);
+}
 
 }  // namespace
 
@@ -34,9 +38,10 @@ std::optional<Window> Window::open(Table& table, Rank owner, std::size_t array,
   if (states == 0) states = table.reserve(kMostArrays * sizeof(State), alignof(State)).value_or(0);
   State* state = state_of(table, owner, array);
   if (state == nullptr) return std::nullopt;
-  const auto offset = table.reserve(2 * stride_for(bytes), alignment_for(bytes));
+  const std::uint64_t lead = bytes < kStaggerPeriodBytes ? 0 : stagger_bytes(2 * array);
+  const auto offset = table.reserve(lead + stride_for(bytes) + bytes, alignment_for(bytes));
   if (!offset) return std::nullopt;
-  state->first_buffer = *offset;
+  state->first_buffer = *offset + lead;
   state->shown = 0;
   state->bytes = bytes;
   return Window(table, *state);

@@ -16,7 +16,7 @@ class Window {
   // For the owner. None if the table has no room for two buffers of `bytes` each.
   static std::optional<Window> open(Table& table, Rank owner, std::size_t array,
                                     std::uint64_t bytes);
-  std::span<std::byte> buffer(std::size_t which) const;  // 0 or 1, aligned for huge pages
+  std::span<std::byte> buffer(std::size_t which) const;  // 0 or 1
   void close() const { state_->bytes = 0; }
 
   // Null says that the agent has this round. Returns whether the agent must be woken.

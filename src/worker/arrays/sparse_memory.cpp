@@ -5,18 +5,37 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cerrno>
 #include <cstring>
 
 #include "model/errors.hpp"
+#include "model/stagger.hpp"
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder::worker {
+namespace {
+
+void* map_staggered(std::size_t size) {
+  const std::size_t slack = size < kStaggerPeriodBytes ? 0 : kStaggerPeriodBytes;
+  void* const mapped = mmap(nullptr, size + slack, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapped == MAP_FAILED || slack == 0) return mapped;
+  // Counted down, since windows count up.
+  static std::atomic<std::uint64_t> number = 0;
+  const std::size_t lead =
+      (stagger_bytes(--number) - reinterpret_cast<std::uintptr_t>(mapped)) % kStaggerPeriodBytes;
+  std::byte* const bytes = static_cast<std::byte*>(mapped) + lead;
+  if (lead > 0) munmap(mapped, lead);
+  munmap(bytes + round_up(size, kPageBytes), slack - lead);
+  return bytes;
+}
+
+}  // namespace
 
 SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size, false}) {
-  void* bytes = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* bytes = map_staggered(size);
   if (bytes == MAP_FAILED) {
     throw UsageError(
         fmt::format("cannot reserve {} MiB of memory for a tile ({}). Use more workers, or raise "
@@ -37,8 +56,10 @@ void SparseMemory::clear() const {
 
 // A stretch at a time, so that the two together take little more than one.
 void SparseMemory::move_to(std::span<std::byte> room) {
-  for (std::size_t at = 0; at < room.size(); at += kHugePageBytes) {
-    const auto part = room.subspan(at, std::min(kHugePageBytes, room.size() - at));
+  std::span<std::byte> part;
+  for (std::size_t at = 0; at < room.size(); at += part.size()) {
+    const std::size_t past = reinterpret_cast<std::uintptr_t>(&room[at]) % kHugePageBytes;
+    part = room.subspan(at, std::min(kHugePageBytes - past, room.size() - at));
     // Few hosts give huge pages to shared memory unasked. This needs a page to start from.
     part.front() = std::byte{};
     if (part.size() == kHugePageBytes) madvise(part.data(), part.size(), MADV_COLLAPSE);

@@ -16,7 +16,8 @@ constexpr std::uint64_t kSmallTileBytes = kHugePageBytes;
 
 }  // namespace
 
-Publisher::Publisher(AgentConnection& agent, Catalog& catalog) : agent_(agent), catalog_(catalog) {
+Publisher::Publisher(AgentConnection& agent, Catalog& catalog, core::ReadKinds read_kinds)
+    : agent_(agent), catalog_(catalog), read_kinds_(read_kinds) {
   agent.on_demand = [this](const to_worker::Demand& demand) { note(demand); };
 }
 
@@ -40,7 +41,7 @@ void Publisher::offer(Round round) {
   if (agent_.shape().sizes.back() == 1) return;
   offered_ = round;
   for (const core::ArrayId id : catalog_.traffic(level).watched) {
-    if (!catalog_[id].open_at(level)) continue;
+    if (!catalog_[id].open_at(level) || (read_kinds_ & catalog_[id].read_kind()) == 0) continue;
     Interest& interest = arrays_[id];
     if (std::exchange(interest.wants_window, false)) open_window(id, interest);
     interest.offered = catalog_[id].tile().front();

@@ -14,7 +14,7 @@ namespace polder::worker {
 
 class Publisher {
  public:
-  Publisher(AgentConnection& agent, Catalog& catalog);
+  Publisher(AgentConnection& agent, Catalog& catalog, core::ReadKinds read_kinds);
 
   // One of these follows each round of the pod. No view may be open for the first.
   void offer(Round round);  // the tiles have their values of it, and keep them until withdraw()
@@ -45,6 +45,7 @@ class Publisher {
 
   AgentConnection& agent_;
   Catalog& catalog_;
+  core::ReadKinds read_kinds_;  // no other array is offered
   Round offered_{};
   std::vector<to_worker::Demand> waiting_;  // for cells, of a round that is yet to be offered
   std::map<core::ArrayId, Interest> arrays_;

@@ -167,7 +167,7 @@ Reader::Source Reader::find_source(SharedArray& array, Rank owner, RemoteRead& r
   const Level level = readable_level(array, owner);
   if (const Nearby nearby = find_nearby(array, owner); !nearby.cells.empty()) return {nearby};
   if (boundaries_.published(array.id(), level)) {
-    if (level != agent_.shape().pod_level())
+    if (level != agent_.shape().pod_level() || !boundaries_.may_read(array))
       boundaries_.require_published(array.read_kind(), level, array.name());
     return {.remote = &remote.add_part({owner, level, boundaries_.position()[level].passed,
                                         array.published_space(level)})};

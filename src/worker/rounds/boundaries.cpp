@@ -288,7 +288,7 @@ void Boundaries::finish_fields(const std::string& doing, const Collectives& tota
 }
 
 void Boundaries::require_published(core::ReadKinds kind, Level level, std::string_view name) const {
-  if ((published_kinds_[index(level)] & kind) != 0) return;
+  if ((published_kinds_[index(level)] & read_kinds_ & kind) != 0) return;
   throw UsageError(fmt::format("'{}' cannot be read here, since {}", name,
                                (read_kinds_ & kind) == 0
                                    ? "the code that reads it was loaded after the job began. Call "

@@ -53,7 +53,7 @@ class Boundaries {
   bool published(core::ArrayId array, Level level) const {
     return index(array) <= control_.published[index(level)];
   }
-  // Throws UsageError if the level's last round has published no array of that kind.
+  // Throws UsageError if the level's last round has published or offered no array of that kind.
   void require_published(core::ReadKinds kind, Level level, std::string_view name) const;
   bool may_read(const SharedArray& array) const { return (read_kinds_ & array.read_kind()) != 0; }
   bool publishes_fields() const { return on_demand_.has_partner(); }
@@ -121,7 +121,8 @@ class Boundaries {
 
   AgentConnection& agent_;
   Catalog& catalog_;
-  Publisher publisher_{agent_, catalog_};
+  const core::ReadKinds read_kinds_ = core::read_kinds;
+  Publisher publisher_{agent_, catalog_, read_kinds_};
   ParcelPacker packer_{catalog_, agent_.allocator()};
   RoundCarrier carrier_{agent_};
   Fields fields_{agent_.rank()};
@@ -129,7 +130,6 @@ class Boundaries {
   RowSlices slices_{catalog_, agent_.allocator(), agent_.rank()};
   FieldWrites field_writes_{fields_};
   Control control_;
-  const core::ReadKinds read_kinds_ = core::read_kinds;
   OnDemand on_demand_{agent_, catalog_, fields_, read_kinds_};
   std::vector<core::ReadKinds> published_kinds_;  // by level, in its last round
   std::vector<InFlight> in_flight_;

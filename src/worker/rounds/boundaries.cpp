@@ -7,9 +7,11 @@
 #include <ranges>
 
 #include "model/codec.hpp"
+#include "model/reserved_results.hpp"
 #include "model/spaces.hpp"
 #include "model/timeline.hpp"
 #include "worker/loops/stretches.hpp"
+#include "worker/rounds/tallied_writes.hpp"
 #include "worker/rounds/unpack.hpp"
 #include "worker/saves/control_spaces.hpp"
 
@@ -215,6 +217,8 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   const bool closed =
       may_close(level) && collectives.by_result.empty() && requests.empty() && !last;
   Batch batch = control_.outbox.take(level);
+  if (is_plain_pod_round(level))
+    tally_writes(batch, catalog_, agent_.shape().sizes.back(), agent_.rank(), collectives);
   contribute(requests, 0, agent_.rank(), collectives);
   fetches_.ask(requests, Fetches::Source::kArrays, batch.records);
   slices_.scatter(requests, agent_.shape().group(level, agent_.rank()), batch.records);
@@ -313,12 +317,15 @@ void Boundaries::finish_requests(Level level, const std::string& doing, const Re
 
 void Boundaries::show_writes(Level level, const std::string& doing,
                              const std::optional<Tally>& total, FrozenTiles* frozen) {
-  const bool wrote = total && total->wrote;
+  const auto has = [&](core::StateId key) {
+    return total && total->collectives.by_result.contains(key);
+  };
+  const bool some_split = has(kSomeMemberSplits);
+  const bool wrote = (total && total->wrote) || (some_split && has(kTalliedWrites));
   if (wrote || catalog_.traffic(level).transfers_show_inside) changed_at_ = level;
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
 
   // What the others have just been shown lacks this boundary's writes.
-  const bool some_split = total && total->collectives.by_result.contains(kSomeMemberSplits);
   if (!publishes_with_rounds(level) && !some_split && !catalog_.traffic(level).has_halos) return;
   if (frozen == nullptr) return show_changes(level, doing);
   const auto carries = [&](const Route& route) {
@@ -341,6 +348,10 @@ void Boundaries::show_changes(Level level, const std::string& doing) {
 // Other pods may replay a round, and a split boundary shows values that no tile keeps.
 bool Boundaries::publishes_with_rounds(Level level) const {
   return level != agent_.shape().pod_level() || splits_pod_;
+}
+
+bool Boundaries::is_plain_pod_round(Level level) const {
+  return !publishes_with_rounds(level) && agent_.shape().sizes.back() > 1;
 }
 
 bool Boundaries::may_close(Level level) const {
@@ -422,8 +433,14 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (level == kJobLevel) on_demand_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, fetches_, slices_,
-         field_writes_, written_, lands_early_ ? &early_writes_ : nullptr);
+  std::vector<TalliedRecords> tallied;
+  if (received_.total) tallied = tallied_records(received_.total->collectives);
+  std::vector<OpenParcel> tallied_own;
+  for (const auto& [sender, owner, records] : tallied) {
+    if (owner == agent_.rank()) tallied_own.push_back({sender, BlobReader(records)});
+  }
+  unpack(catalog_, catalog_.traffic(level), parcels, tallied_own, in_flight.frozen, fetches_,
+         slices_, field_writes_, written_, lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);

@@ -112,6 +112,7 @@ class Boundaries {
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
   void publish(RoundCarrier::Part& part, FrozenTiles* frozen);
   bool publishes_with_rounds(Level level) const;
+  bool is_plain_pod_round(Level level) const;  // not split here, and with mates
   bool may_close(Level level) const;
   bool has_peers(Level level) const {
     return agent_.shape().sizes[index(level)] > 1 || catalog_.traffic(level).has_own_halos;

@@ -152,15 +152,21 @@ class Unpacker {
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, Fetches& fetches, RowSlices& slices, FieldWrites& field_writes,
-            IdSet<core::ArrayId>& written, EarlyWrites* early) {
+            std::span<OpenParcel> tallied, FrozenTiles& frozen, Fetches& fetches, RowSlices& slices,
+            FieldWrites& field_writes, IdSet<core::ArrayId>& written, EarlyWrites* early) {
   Unpacker unpacker(catalog, frozen, fetches, slices, field_writes, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)
       unpacker.route(route, parcel->reader);
   }
-  for (auto& [sender, reader] : parcels) unpacker.records(sender, reader);
+  auto next = tallied.begin();
+  for (auto& [sender, reader] : parcels) {
+    for (; next != tallied.end() && next->from < sender; ++next)
+      unpacker.records(next->from, next->reader);
+    unpacker.records(sender, reader);
+  }
+  for (; next != tallied.end(); ++next) unpacker.records(next->from, next->reader);
 }
 
 }  // namespace polder::worker

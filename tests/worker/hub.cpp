@@ -7,6 +7,7 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
+#include "model/reserved_results.hpp"
 #include "model/spaces.hpp"
 #include "worker/saves/chain_builder.hpp"
 
@@ -21,8 +22,9 @@ class HeapPort : public Port {
 };
 
 // Everything that must be the same in a replay. A publication's segments may differ, and so may
-// whether it is withheld.
+// whether it is withheld, and which cells are pushed.
 auto essence(from_worker::Send send, const from_worker::Send& other) {
+  send.tally.collectives.by_result.erase(kPushedCells);
   std::map<std::pair<SpaceId, std::uint64_t>, Digest> pages;
   for (const auto& [space, version] : std::exchange(send.publication, {})) {
     if (other.withheld_bytes > 0 && may_be_withheld(space)) continue;

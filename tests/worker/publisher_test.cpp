@@ -5,7 +5,8 @@
 namespace polder::testing {
 namespace {
 
-// Rank 0 reads rank 1's cell in every `period`th superstep. Returns in how many rank 1 revealed it.
+// Rank 0 reads rank 1's cell, as a box that is never pushed, in every `period`th superstep. Returns
+// in how many rank 1 revealed it.
 std::size_t revelations(Index period, bool in_place = false) {
   Hub hub("2");
   hub.save_every.clear();
@@ -13,7 +14,7 @@ std::size_t revelations(Index period, bool in_place = false) {
     const auto cells = job.array<Index>("cells", {2});
     for (auto& step : job.supersteps(200)) {
       if (job.rank() == 0 && (step.number() + 1) % period == 0) {
-        EXPECT_EQ(step.get(cells, 1), step.number());
+        EXPECT_EQ(step.get_box(cells, {1, 2}).at(0), step.number());
       }
       (in_place ? step.update(cells) : step.overwrite(cells))(job.rank()) = step.number() + 1;
     }

@@ -6,6 +6,7 @@
 #include <iomanip>
 
 #include "model/codec.hpp"
+#include "model/reserved_results.hpp"
 #include "model/spaces.hpp"
 #include "os/files/frame_file.hpp"
 
@@ -18,7 +19,9 @@ std::uint64_t chain_on(std::uint64_t sum, std::span<const std::byte> bytes) {
 }
 
 std::uint64_t digest_of_round(const from_worker::Send& send) {
-  const Frame frame = encode(send.tally);
+  Tally tally = send.tally;
+  tally.collectives.by_result.erase(kPushedCells);
+  const Frame frame = encode(tally);
   std::uint64_t sum = chain_on(0, std::as_bytes(std::span(frame.header)));
   sum = chain_on(sum, to_bytes(frame.attachments));
   for (const Parcel& parcel : send.parcels) {

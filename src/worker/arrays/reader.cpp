@@ -8,6 +8,7 @@
 namespace polder::worker {
 namespace {
 
+constexpr std::size_t kFewPoints = 64;
 constexpr std::size_t kCacheBlockBytes = 512;
 constexpr std::size_t kMaxCacheBlocks = 16 * 1024;
 
@@ -50,7 +51,45 @@ void Reader::gather(SharedArray& array, std::span<const Index> points, std::span
   const std::size_t count = points.size() / array.dimensions();
   array.require_values(out.size(), static_cast<Index>(count));
   if (count == 1) return read_one(array, array.point_at(points), out);
+  if (count <= kFewPoints) return gather_few(array, points, out);
   while (!try_gather(array, points, out)) continue;
+}
+
+// Whether a read would go through the agent.
+bool Reader::is_remote(SharedArray& array, Rank owner, Level level) const {
+  return owner != agent_.rank() && boundaries_.published(array.id(), level) &&
+         (agent_.table() == nullptr || !Window::find(*agent_.table(), owner, index(array.id())));
+}
+
+void Reader::gather_few(SharedArray& array, std::span<const Index> points,
+                        std::span<std::byte> out) {
+  struct Missing {
+    std::size_t number = 0;
+    PushedCells::Cell cell;
+    std::optional<Round> round;  // if it is remote
+  };
+  const std::size_t size = array.element().size;
+  PushedCells& pushed = boundaries_.pushed_cells();
+  std::vector<Missing> missing;
+  std::vector<Index> missing_points;
+  array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+    Missing one{number, {offset, owner, array.id()}};
+    if (const Level level = readable_level(array, owner); is_remote(array, owner, level)) {
+      one.round = boundaries_.position()[level].passed;
+      const Bytes value = pushed.find(one.cell, *one.round);
+      if (!value.empty()) return copy_cell(value.data(), &out[number * size], size);
+    }
+    missing.push_back(one);
+    std::ranges::copy(points.subspan(number * array.dimensions(), array.dimensions()),
+                      std::back_inserter(missing_points));
+  });
+  std::vector<std::byte> values(missing.size() * size);
+  while (!missing.empty() && !try_gather(array, missing_points, values)) continue;
+  for (const std::byte* value = values.data(); const auto& [number, cell, round] : missing) {
+    copy_cell(value, &out[number * size], size);
+    if (round) pushed.note_value(cell, *round, {value, size});
+    value += size;
+  }
 }
 
 // Returns false if a window moved meanwhile, which each does once in a round at most.
@@ -146,9 +185,16 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
   const Point3 first = minus(point, {0, 0, within});
   std::vector<std::byte>& block = cache.blocks[{array.id(), first.at}];
   if (block.empty()) {
+    const PushedCells::Cell cell{format.offset(point), owner, array.id()};
+    const Bytes pushed = boundaries_.pushed_cells().find(cell, round);
+    if (!pushed.empty()) return copy_cell(pushed.data(), out.data(), out.size());
     const Box3 box = intersection({first, plus(first, {1, 1, width})}, format.tile);
     block.resize(box.size() * out.size());
     read_box(array, box, block);
+    if (is_remote(array, owner, level)) {
+      boundaries_.pushed_cells().note_value(cell, round,
+                                            Bytes(block).subspan(within * out.size(), out.size()));
+    }
   }
   std::memcpy(out.data(), &block[within * out.size()], out.size());
 }

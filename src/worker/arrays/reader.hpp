@@ -10,7 +10,7 @@ namespace polder::worker {
 // Its functions throw UsageError.
 class Reader {
  public:
-  Reader(AgentConnection& agent, const Boundaries& boundaries)
+  Reader(AgentConnection& agent, Boundaries& boundaries)
       : agent_(agent), boundaries_(boundaries), caches_(agent.shape().depth()) {}
 
   void gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
@@ -47,10 +47,12 @@ class Reader {
   void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
   Nearby find_nearby(SharedArray& array, Rank owner);
   Source find_source(SharedArray& array, Rank owner, RemoteRead& remote);
+  void gather_few(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
+  bool is_remote(SharedArray& array, Rank owner, Level level) const;
   bool try_gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
 
   AgentConnection& agent_;
-  const Boundaries& boundaries_;
+  Boundaries& boundaries_;
   std::vector<Cache> caches_;  // by level
 };
 

@@ -365,6 +365,8 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   const Traffic& traffic = catalog_.traffic(level);
   control_.position[level].sent = control_.position[level].sent + 1;
   note_sending(position());
+  if (is_plain_pod_round(level) && !closed)
+    pushed_cells_.contribute(position()[level].sent, tally.collectives);
   cargo.even_if_empty = closed;
   InFlight& in_flight = in_flight_[index(level)];
   // Idle workers that led a swap would push each save many long supersteps away.
@@ -441,6 +443,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   }
   unpack(catalog_, catalog_.traffic(level), parcels, tallied_own, in_flight.frozen, fetches_,
          slices_, field_writes_, written_, lands_early_ ? &early_writes_ : nullptr);
+  if (received_.total) pushed_cells_.take(progress.sent, *received_.total, tallied);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);

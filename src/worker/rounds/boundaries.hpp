@@ -7,6 +7,7 @@
 #include "worker/fields/field_writes.hpp"
 #include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/on_demand.hpp"
+#include "worker/rounds/pushed_cells.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
 
@@ -60,6 +61,7 @@ class Boundaries {
   bool has_withheld_arrays() const { return on_demand_.has_withheld_arrays(); }
   bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
   Publisher& publisher() { return publisher_; }
+  PushedCells& pushed_cells() { return pushed_cells_; }
   Fields& fields() { return fields_; }
   FieldWrites& field_writes() { return field_writes_; }
   Outbox& outbox() { return control_.outbox; }
@@ -124,6 +126,7 @@ class Boundaries {
   Catalog& catalog_;
   const core::ReadKinds read_kinds_ = core::read_kinds;
   Publisher publisher_{agent_, catalog_, read_kinds_};
+  PushedCells pushed_cells_{catalog_, agent_.shape(), agent_.rank()};
   ParcelPacker packer_{catalog_, agent_.allocator()};
   RoundCarrier carrier_{agent_};
   Fields fields_{agent_.rank()};

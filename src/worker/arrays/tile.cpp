@@ -16,6 +16,15 @@ constexpr std::size_t kRowsFetchedAhead = 12;
 // After many small writes, it is cheaper to log the whole tile.
 constexpr std::size_t kBytesWorthAnEntry = 256;
 
+// From the last row to the first. A program most likely goes the other way, so it has left the last
+// rows of its old box in the cache, and will want the first of its new one.
+void for_each_span_backwards(const TileFormat& format, const Box3& box, const auto& visit) {
+  for (Index plane = box.end[0]; !box.empty() && plane-- > box.begin[0];) {
+    for (Index row = box.end[1]; row-- > box.begin[1];)
+      visit(format.offset({plane, row, box.begin[2]}), box.extent(2) * format.element_bytes);
+  }
+}
+
 }  // namespace
 
 Tile::Tile(const TileFormat& format, core::Type type)
@@ -40,13 +49,16 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
 
   Index cells = 0;
   for (const Box3& box : boxes) cells += box.size();
-  if (may_have_strayed_ && back_ && !has_writable_view()) look_for_stray_write(boxes);
+  std::vector<Box3> named_anew;
+  if (may_have_strayed_ && back_ && !has_writable_view() && !std::ranges::equal(boxes, stale_))
+    named_anew = difference(boxes, stale_);
   may_have_strayed_ |= std::ranges::find(boxes, format_.tile) == boxes.end();
   if (!dense_ && cells > format_.tile.size() / 2) expect_dense();
   if (!in_place && !back_) create_back();
   if (mode == core::ViewMode::kWrite) refresh_back();
   std::ranges::copy_if(boxes, std::back_inserter(written_), std::not_fn(&Box3::empty));
   if (mode == core::ViewMode::kOverwrite) refresh_back();
+  look_for_stray_write(named_anew);  // last, so that it leaves the view's cells in the cache
   std::byte* const buffer = in_place ? front_.data() : back_->data();
   if (Poison::works()) poison_margins(boxes);
   return buffer;
@@ -188,9 +200,8 @@ void Tile::log_span(std::uint64_t offset, std::uint64_t size) {
 
 // A stray write is in one buffer only, which shows until a view names that cell.
 void Tile::look_for_stray_write(std::span<const Box3> boxes) {
-  if (std::ranges::equal(boxes, stale_)) return;
-  for (const Box3& box : difference(boxes, stale_)) {
-    format_.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+  for (const Box3& box : boxes) {
+    for_each_span_backwards(format_, box, [&](std::uint64_t offset, std::uint64_t size) {
       const std::byte* cells = front() + offset;
       if (stray_ || std::memcmp(cells, back_->data() + offset, size) == 0) return;
       const std::byte* at = std::mismatch(cells, cells + size, back_->data() + offset).first;
@@ -375,7 +386,7 @@ void Tile::refresh_back() {
   // A stencil names the same boxes in every step, and then this frees and allocates nothing.
   if (stale_.empty() || stale_ == written_) return stale_.clear();
   for (const Box3& box : difference(stale_, written_)) {
-    format_.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+    for_each_span_backwards(format_, box, [&](std::uint64_t offset, std::uint64_t size) {
       std::memcpy(back_->data() + offset, front_.data() + offset, size);
     });
   }

@@ -17,39 +17,39 @@
 namespace polder::worker {
 namespace {
 
-void* map_staggered(std::size_t size) {
-  const std::size_t slack = size < kStaggerPeriodBytes ? 0 : kStaggerPeriodBytes;
-  void* const mapped = mmap(nullptr, size + slack, PROT_READ | PROT_WRITE,
-                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapped == MAP_FAILED || slack == 0) return mapped;
-  // Counted down, since windows count up.
+// It stays mapped, so that neighbours can share one of the process's limited mappings.
+std::size_t slack_for(std::size_t size) {
+  return size < kStaggerPeriodBytes ? 0 : kStaggerPeriodBytes;
+}
+
+// Counted down, since windows count up.
+std::size_t next_lead(const void* mapping) {
   static std::atomic<std::uint64_t> number = 0;
-  const std::size_t lead =
-      (stagger_bytes(--number) - reinterpret_cast<std::uintptr_t>(mapped)) % kStaggerPeriodBytes;
-  std::byte* const bytes = static_cast<std::byte*>(mapped) + lead;
-  if (lead > 0) munmap(mapped, lead);
-  munmap(bytes + round_up(size, kPageBytes), slack - lead);
-  return bytes;
+  return (stagger_bytes(--number) - reinterpret_cast<std::uintptr_t>(mapping)) %
+         kStaggerPeriodBytes;
 }
 
 }  // namespace
 
-SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size, false}) {
-  void* bytes = map_staggered(size);
+SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size, false, 0}) {
+  const std::size_t slack = slack_for(size);
+  void* bytes = mmap(nullptr, size + slack, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (bytes == MAP_FAILED) {
     throw UsageError(
         fmt::format("cannot reserve {} MiB of memory for a tile ({}). Use more workers, or raise "
                     "the limit on address space",
                     size >> 20, std::strerror(errno)));
   }
-  bytes_.reset(static_cast<std::byte*>(bytes));
+  const std::size_t lead = slack > 0 ? next_lead(bytes) : 0;
+  bytes_ = {static_cast<std::byte*>(bytes) + lead, {size, false, lead}};
   // Advice only, so a kernel that refuses it changes nothing. Small buffers get it too: neighbours
   // share one of the process's limited mappings only if they have the same.
-  madvise(bytes, size, MADV_NOHUGEPAGE);
+  madvise(bytes, size + slack, MADV_NOHUGEPAGE);
 }
 
 void SparseMemory::clear() const {
-  const auto [size, is_shared] = bytes_.get_deleter();
+  const auto [size, is_shared, lead] = bytes_.get_deleter();
   const int status = madvise(data(), size, is_shared ? MADV_REMOVE : MADV_DONTNEED);
   POLDER_ASSERT(status == 0);
 }
@@ -66,7 +66,7 @@ void SparseMemory::move_to(std::span<std::byte> room) {
     std::memcpy(part.data(), data() + at, part.size());
     madvise(data() + at, part.size(), MADV_DONTNEED);
   }
-  bytes_ = {room.data(), {room.size(), true}};
+  bytes_ = {room.data(), {room.size(), true, 0}};
 }
 
 std::vector<std::uint64_t> SparseMemory::resident_pages() const {
@@ -86,12 +86,13 @@ std::vector<std::uint64_t> SparseMemory::resident_pages() const {
 }
 
 void SparseMemory::expect_dense() const {
-  const std::size_t size = bytes_.get_deleter().size;
-  if (size >= kHugePageBytes) madvise(data(), size, MADV_HUGEPAGE);
+  const auto [size, is_shared, lead] = bytes_.get_deleter();
+  if (size >= kHugePageBytes)
+    madvise(data() - lead, is_shared ? size : size + slack_for(size), MADV_HUGEPAGE);
 }
 
 void SparseMemory::Unmap::operator()(std::byte* bytes) const {
-  if (!is_shared) munmap(bytes, size);
+  if (!is_shared) munmap(bytes - lead, size + slack_for(size));
 }
 
 void PageSet::add_pages(std::uint64_t first, std::uint64_t last) {

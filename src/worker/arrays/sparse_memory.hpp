@@ -43,6 +43,7 @@ class SparseMemory {
   struct Unmap {
     std::size_t size;
     bool is_shared;
+    std::size_t lead;  // mapped before the bytes
     void operator()(std::byte* bytes) const;
   };
   std::unique_ptr<std::byte, Unmap> bytes_;

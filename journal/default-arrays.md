@@ -63,6 +63,9 @@ The aim was 1.75 times MPI. MPI steps the band in place, so it reads and writes 
 So a step copies the last band, compares the next in both buffers to find stray writes, and runs from one buffer into the other: about eight passes through memory against two.
 A profile gave the kernel 22%, the comparison 20% and copies 18%.
 
+The copy now comes before the comparison, and both go from the last row to the first, so each finds more in the cache. That came after the table above, and was timed only as one lone worker's user seconds on the busy Xeon.
+A band of 600 rows took 1.51, 1.51 and 1.45 before, and 1.41, 1.45 and 1.33 after. One of 100 rows took 1.30, 1.32 and 1.31, and then 1.14, 1.16 and 1.11.
+
 | option | ms a step | verdict |
 |---|---|---|
 | no search for stray writes, as a bound | 4.16, 4.50, 5.62 | Refused, and so is sampling it, which had taken 8.0 to 6.3 on the Xeon. |
@@ -82,7 +85,12 @@ Saves and publications already share their pieces, which travel by digest, and o
 | no squeezing | 307, 435, 334 | No gain. |
 | publish only the pages that were read | | A prototype took 6.3 ms a step to 5.4, and 8.0 states to 5.5. Refused: an unforeseen read would wait for a crashed owner. |
 
+## Not measured
+
+These changes were not timed with faults, on real machines or in a pod of 64, and their memory was not measured. They free none, so the aim of five states is surely missed.
+So is that of 12 sends in a pod of 64: the barrier's tree alone gives a seat at its top 31.
+
 ## Tests
 
 `tests/worker/drawn_reads.hpp` draws programs whose reads change from step to step, with views, small and large writes, split boundaries and relayouts, and has a serial model of them.
-They run on threads from every save, and on real machines through crashes. They passed before these changes too, which checks the model.
+They run on threads from every save, and as real processes through crashes. They passed before these changes too, which checks the model.

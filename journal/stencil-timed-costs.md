@@ -11,7 +11,7 @@ The [census](stencil-census.md) gave that error to the machine, as its speed, an
 - A planner or a census brings the reports to one unit.
 - A team's speed is then the share of its busy time that it spends in the kernel. That follows stolen time, tunnels and packing.
 - **The cuts between groups creep to a census.** A jump must beat that, and moving a cell costs it 25 steps where it was 8.
-- With costs, a jump chooses each axis afresh, and a single team must have 2.5 times its due to cause one.
+- With costs, a jump chooses each axis afresh. The one step in which resting cells settle is not timed.
 
 Without `cost` a slow box still counts as a slow machine, which is right where all cells are alike.
 
@@ -42,4 +42,10 @@ The first run with all this was hardly better: a leg took 0.35 s, for 0.17 s of 
 - Three jumps took about 6 of the first 41 s. Noise in single teams' reports had caused two.
 - A box that slid along its rows was laid out anew every five legs, for 0.25 s.
 
-Hence the free axes, the 2.5, more room along the first axis, and a guess that knows open water: 2.1 for the sea and 7 for a canyon, from times of 5, 10 and over 30 ns.
+Hence the free axes, more room along the first axis, and a guess that knows open water: 2.1 for the sea and 7 for a canyon, from times of 5, 10 and over 30 ns.
+
+**We also let a single team cause a jump only at 2.5 times its due, for 1.3, and that was wrong.** In two more calm runs the build before these changes took 55 s, and the one with them 72 s.
+The second lacked the faster kernel, which is 4 s of the mean machine's CPU. But its first timed jump left one team with 2.5 times the mean work and others with none, and the cuts took 30 s to creep through the dry land between.
+We think that the first steps misled that census, since all resting cells settle in them. So the limit is 1.3 again, and settling is left out of the times. Neither had run on real machines when this was written.
+
+A team that is far over its due among dry neighbours needs a jump within its group alone, which could also turn a thin strip. That is not built.

@@ -19,19 +19,15 @@ constexpr double kStepsForAJump = 20;
 // The planners soon mend a team whose work is up to so many times its due.
 constexpr double kMendedInGroup = 1.3;
 
-// Timed costs take a slow processor for dear ground, so a jump would not mend that team.
-constexpr double kMendedWithCosts = 2.5;
-
 double sum(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
 
 // The work for each share, of the team or group that holds up all.
 double heaviest(const Teams& teams, const Census& census) {
   const std::span works = census.works;
   const std::span shares = census.shares;
-  const double mended = census.has_costs ? kMendedWithCosts : kMendedInGroup;
   double most = 0;
   for (std::size_t team = 0; team < teams.count(); ++team)
-    most = std::max(most, works[team] / shares[team] / mended);
+    most = std::max(most, works[team] / shares[team] / kMendedInGroup);
   const std::vector<std::size_t> starts = starts_of_groups(teams);
   for (std::size_t at = 1; at < starts.size(); ++at) {
     const std::size_t count = starts[at] - starts[at - 1];

@@ -75,12 +75,14 @@ void Sweep::cut_into_tiles() {
   tiles_ = tiles_in_plane_ * cut(0, rows / first_tile_.extent(1));
 }
 
+// Cells settle only once, so that time would make the few that move among them look dear.
 void Sweep::time_tile(Index number) {
   const Duration before = thread_cpu_time();
   stepped_hull_ = {};
+  settling_ = {};
   step_tile(number);
   if (stepped_cells_ == 0) return;
-  const Duration time = thread_cpu_time() - before;
+  const Duration time = thread_cpu_time() - before - settling_;
   setting_.scales.count(stepped_hull_, stepped_cells_, time);
   setting_.tally.useful_nanoseconds +=
       static_cast<Index>(static_cast<double>(time.count()) * static_cast<double>(useful_cells_) /
@@ -125,7 +127,12 @@ void Sweep::step_box(const Box3& box, Index step) {
     stepped_hull_ = hull(stepped_hull_, part);
     if (step + 1 == stage_.steps && stage_.at_end != nullptr) mark(part);
   }
-  if (step == 0 && changed_) settle(box, parts);
+  if (step == 0 && changed_) {
+    const auto clock = [&] { return setting_.rules->cost ? thread_cpu_time() : Duration{}; };
+    const Duration before = clock();
+    settle(box, parts);
+    settling_ += clock() - before;
+  }
   if (const Box3 seen = overlap(box, zone_.owned); stage_.watched[step] && !seen.empty()) {
     core::RawSlice slice = slice_of(seen, step + 1);
     --slice.step;

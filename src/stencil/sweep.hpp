@@ -80,9 +80,10 @@ class Sweep : public Task {
   Index tiles_in_plane_ = 1;
   Index tiles_ = 0;
   Index tiles_done_ = 0;
-  Index useful_cells_ = 0;  // these three in the present tile
+  Index useful_cells_ = 0;  // these four in the present tile
   Index stepped_cells_ = 0;
   Box3 stepped_hull_;
+  Duration settling_{};
 };
 
 }  // namespace polder::stencil

@@ -108,9 +108,10 @@ class Mosaic {
   // As Job::inherit. Returns how many frames the predecessor had added.
   Index inherit(Job& job) const { return job.get(job.inherit(written_)); }
 
-  // Adds a frame, wherever a loop of the job may stand.
+  // Adds a frame, wherever a loop of the job may stand. Or `within` a stencil's review, where none
+  // may: it then passes its boundaries in that superstep.
   void write(const Cells& cells, const Describe& describe) const;
-  void write(const Parts& parts, const Describe& describe) const;
+  void write(const Parts& parts, const Describe& describe, const Step* within = nullptr) const;
 
   void use_threads(Threads threads) { threads_ = std::move(threads); }  // to pack and write chunks
 
@@ -143,10 +144,11 @@ class Drafts {
   // A declaration. The mosaic must outlive this, and have a frame before the first draft.
   Drafts(Job& job, const Mosaic& mosaic);
 
-  // Each stands where a loop of the job may. `label` is the program's own, such as a time.
+  // Each stands where Mosaic::write may. `label` is the program's own, such as a time.
   void add(const Mosaic::Cells& cells, double label) const;
-  void add(const Mosaic::Parts& parts, double label) const;
-  void publish(const Describe& describe) const;  // makes all drafts the mosaic's next frames
+  void add(const Mosaic::Parts& parts, double label, const Step* within = nullptr) const;
+  // Makes all drafts the mosaic's next frames.
+  void publish(const Describe& describe, const Step* within = nullptr) const;
   void discard() const { publish({}); }
 
   // As Job::inherit.

@@ -107,11 +107,12 @@ void Mosaic::write(const Cells& cells, const Describe& describe) const {
   write(parts_of(cells), describe);
 }
 
-void Mosaic::write(const Parts& parts, const Describe& describe) const {
+void Mosaic::write(const Parts& parts, const Describe& describe, const Step* within) const {
   write_in_phases(group_, written_, folder_,
                   {[&](Index frame) { return writer(frames(), frame); },
                    [&](const Step& step, const Writer& to) { write_tile(step, to, parts); },
-                   [&](const Writer& to) { publish(to, describe); }});
+                   [&](const Writer& to) { publish(to, describe); }},
+                  within);
 }
 
 Drafts::Drafts(Job& job, const Mosaic& mosaic)
@@ -168,29 +169,30 @@ void Drafts::add(const Mosaic::Cells& cells, double label) const {
   add(mosaic_.parts_of(cells), label);
 }
 
-void Drafts::add(const Mosaic::Parts& parts, double label) const {
+void Drafts::add(const Mosaic::Parts& parts, double label, const Step* within) const {
   const auto write_tile = [&](const Step& step, const Writer& writer) {
     mosaic_.write_tile(step, writer, parts);
     step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
                   {[&](Index draft) { return mosaic_.writer(series(), draft); }, write_tile,
-                   [](const Writer&) {}});
+                   [](const Writer&) {}},
+                  within);
 }
 
-void Drafts::publish(const Describe& describe) const {
+void Drafts::publish(const Describe& describe, const Step* within) const {
   enum Phase { kCopy, kShow, kPhases };
-  for (const Step& step : mosaic_.group_.supersteps(kPhases)) {
+  run_phases(mosaic_.group_, within, kPhases, [&](const Step& step, Index phase) {
     const std::vector<Draft> drafts = step.get(waiting_);
     const Index first_draft = step.get(added_) - std::ssize(drafts);
     const Index first_frame = step.get(mosaic_.written_);
     try {
       const bool describes = describe && step.rank() == 0 && !drafts.empty();
       const Progress first(mosaic_.frames(), first_frame, 0);
-      if (describes) first.require_earlier_writes(step.number() != kCopy);
-      if (describes && step.number() == kCopy) first.begin();
+      if (describes) first.require_earlier_writes(phase != kCopy);
+      if (describes && phase == kCopy) first.begin();
       for (Index at = 0; describe && at < std::ssize(drafts); ++at) {
-        if (step.number() == kCopy) {
+        if (phase == kCopy) {
           show(drafts[at], first_draft + at, first_frame + at);
         } else if (describes) {
           const Writer to = mosaic_.writer(mosaic_.frames(), first_frame + at);
@@ -202,15 +204,15 @@ void Drafts::publish(const Describe& describe) const {
           to.progress().tidy();
         }
       }
-      if (step.number() == kShow) retire(drafts, first_draft);
+      if (phase == kShow) retire(drafts, first_draft);
     } catch (const std::runtime_error& error) {
       give_up(step, cannot_write(mosaic_.folder_, error));
     }
-    if (step.number() == kShow) step.set(waiting_, {});
+    if (phase == kShow) step.set(waiting_, {});
     // As a collective, this also makes the boundary wait for everybody.
-    const bool shown = step.number() == kShow && describe;
+    const bool shown = phase == kShow && describe;
     step.max(mosaic_.written_, first_frame + (shown ? std::ssize(drafts) : 0));
-  }
+  });
 }
 
 }  // namespace polder::zarr

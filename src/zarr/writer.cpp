@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "polder/field_holder.hpp"
 #include "zarr/files.hpp"
 
 namespace polder::zarr {
@@ -125,22 +126,37 @@ void Writer::join(const Box<3>& chunk) const {
   progress_.replace(path, blosc_lz4(bytes, element_size_));
 }
 
+void run_phases(const Group& group, const Step* within, Index count,
+                const std::function<void(const Step&, Index phase)>& run) {
+  if (within == nullptr) {
+    for (const Step& step : group.supersteps(count)) run(step, step.number());
+    return;
+  }
+  core::Worker& worker = within->untyped();
+  for (Index phase = 0; phase < count; ++phase) {
+    core::go_on_after_swap(worker, within->step_id());
+    run(*within, phase);
+    worker.begin_swap(within->step_id(), {}, {});
+    worker.end_swap(within->step_id());
+  }
+}
+
 void write_in_phases(const Group& group, State<Index> written, const fs::path& folder,
-                     const Phases& phases) {
+                     const Phases& phases, const Step* within) {
   enum Phase { kWithdraw, kWrite, kJoin, kPublish, kPhases };
   const bool leads = group.member() == 0;
-  for (auto& step : group.supersteps(kPhases)) {
+  run_phases(group, within, kPhases, [&](const Step& step, Index phase) {
     const Index earlier = step.get(written);
     try {
       const Writer writer = phases.writer(earlier);
       const Progress& progress = writer.progress();
-      if (leads) progress.require_earlier_writes(step.number() != kWithdraw);
-      if (step.number() == kWithdraw) {
+      if (leads) progress.require_earlier_writes(phase != kWithdraw);
+      if (phase == kWithdraw) {
         if (leads) progress.begin([&] { phases.check(writer); });
-      } else if (step.number() == kWrite) {
+      } else if (phase == kWrite) {
         if (!leads) progress.require_shared_folder();
         phases.write_tile(step, writer);
-      } else if (step.number() == kJoin) {
+      } else if (phase == kJoin) {
         writer.join_pieces();
       } else {
         writer.remove_pieces();
@@ -155,8 +171,8 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       give_up(step, cannot_write(folder, error));
     }
     // A collective makes the boundary wait for everybody, even if all arrays are closed.
-    step.max(written, step.number() == kPublish ? earlier + 1 : earlier);
-  }
+    step.max(written, phase == kPublish ? earlier + 1 : earlier);
+  });
 }
 
 }  // namespace polder::zarr

@@ -57,8 +57,12 @@ struct Phases {
   std::function<void(const Writer& writer)> check = [](const Writer&) {};  // before any change
 };
 
-// Runs one write as a loop of `group`, and counts it in `written`.
+// Runs each phase in a superstep of `group`, or else up to a boundary of its own `within` one.
+void run_phases(const Group& group, const Step* within, Index count,
+                const std::function<void(const Step&, Index phase)>& run);
+
+// Runs one write so, and counts it in `written`.
 void write_in_phases(const Group& group, State<Index> written, const std::filesystem::path& folder,
-                     const Phases& phases);
+                     const Phases& phases, const Step* within = nullptr);
 
 }  // namespace polder::zarr

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "../flood_files/scratch_folder.hpp"
 #include "../worker/hub.hpp"
 #include "core/clock.hpp"
 #include "core/digest.hpp"
@@ -13,6 +14,7 @@
 #include "core/serial.hpp"
 #include "kept_forecast.hpp"
 #include "problems.hpp"
+#include "zarr/files.hpp"
 
 namespace flood {
 namespace {
@@ -65,8 +67,24 @@ std::map<std::string, std::string> frames_of(const Problem& problem) {
   return frames;
 }
 
-class Schedule : public testing::TestWithParam<int> {
+class Schedule : public ScratchFolder, public testing::WithParamInterface<int> {
  protected:
+  static bool shares_folder() { return GetParam() >= 12; }
+
+  // Nothing else may be left there.
+  std::map<std::string, std::string> frames_on_disk(const Problem& problem) const {
+    std::map<std::string, std::string> frames;
+    for (const auto& file : std::filesystem::directory_iterator(folder_ / "frames" / kFrameLayer)) {
+      const std::string name = file.path().filename();
+      if (name.starts_with(".progress")) continue;
+      frames[fmt::format("{}/{}", kFrameLayer, name)] =
+          polder::zarr::decompress("blosc", polder::zarr::read_file(file).value_or(""),
+                                   sizeof(float) * problem.grid().size())
+              .value_or("");
+    }
+    return frames;
+  }
+
   Index draw(Index least, Index most) {
     return std::uniform_int_distribution(least, most)(random_);
   }
@@ -133,6 +151,7 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
     Commission with_bulletins = commission(problem, every, kept);
     with_bulletins.bulletins = [&]() -> Bulletins& { return bulletins; };
     with_bulletins.frame_store = store_in_memory();
+    if (shares_folder()) with_bulletins.frame_store.folder = folder_ / "frames";
     run_forecast(job, with_bulletins);
   };
 
@@ -144,7 +163,7 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
     ASSERT_FALSE(hub->lines.empty());
     EXPECT_EQ(hub->lines.back(), digest_line(serial.digest));
     EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
-    EXPECT_TRUE(kept.frames == frames);
+    EXPECT_TRUE((shares_folder() ? frames_on_disk(problem) : kept.frames) == frames);
     for (int crash = 0; crash < 3; ++crash) {
       const auto rank = static_cast<polder::Rank>(draw(0, std::ssize(hub->workers) - 1));
       EXPECT_EQ(hub->replay(rank, pick(hub->workers[index(rank)].saves), program), "");
@@ -158,7 +177,7 @@ TEST_P(Schedule, GivesTheSerialResultsAndTables) {
   EXPECT_GT(later_tables, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Schedule, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, Schedule, testing::Range(0, 18));
 
 // So that one advance can take them all.
 TEST(Clock, KnowsAllStepsOfADeepSeaWithAGentleTideFromItsStart) {

@@ -118,10 +118,12 @@ void Fields::check_requirements(const polder::Job& job, const Problem& problem) 
 }
 
 std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {
-  for (const polder::Step& step : job.once()) {
-    step.all_gather(boxes_, window_of(stencil_.own(step).box()));
-  }
-  return job.get(boxes_);
+  for (const polder::Step& step : job.once()) give_box(step);
+  return given_boxes(job);
+}
+
+void Fields::give_box(const polder::Step& step) const {
+  step.all_gather(boxes_, window_of(stencil_.own(step).box()));
 }
 
 }  // namespace flood

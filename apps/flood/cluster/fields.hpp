@@ -46,6 +46,10 @@ class Fields {
   // Every worker's box, by rank. It stands where a loop of the job may.
   std::vector<Window> gather_boxes(const polder::Job& job) const;
 
+  // The same, before and after a boundary of the job.
+  void give_box(const polder::Step& step) const;
+  std::vector<Window> given_boxes(const polder::Scope& scope) const { return scope.get(boxes_); }
+
  private:
   std::function<void()> complete_problem_;
   polder::Stencil<2> stencil_;

@@ -182,18 +182,19 @@ class Forecast {
                                        [this](double time) { show_reached(time); });
   }
 
-  // Up to a frame or a period's end for which all machines must stop.
+  // Up to a review for which all machines must stop.
   void take_stretch(const polder::Step& outer, Clock& clock) {
     const Clock before = clock;
-    const Itinerary way = plan_stretch(problem_, clock, frames_ && frames_->held(),
-                                       has_early_loops_ ? 0 : kMostReviewsInStretch);
+    const Itinerary way =
+        plan_stretch(problem_, clock, has_early_loops_ ? 0 : kMostReviewsInStretch);
     const auto survey_at = [&](const polder::Step& step, Index end) {
       const Clock then = clock_after(step, before, end);
-      if (way.frames.contains(end)) frames_->hold_in_passing(step, then.time());
+      if (way.frames.contains(end)) frames_->survey_in_passing(step, then.time());
       if (then.ends_period(problem_)) survey(step, then);
     };
     const auto review_at = [&](const polder::Step& step, Index end) {
       const Clock then = clock_after(step, before, end);
+      if (way.frames.contains(end)) frames_->write_in_passing(step, then.time());
       return !then.ends_period(problem_) || review_in_passing(step, then);
     };
     const Index taken = stretch().take(before, way.steps, {way.reviews, survey_at, review_at});

@@ -59,13 +59,18 @@ void Frames::add_held(const polder::Step& step, double time) const {
   held_->add(step, time, window_of(fields_.stencil().own(step).box()), cells_in(step));
 }
 
-void Frames::hold_in_passing(const polder::Step& review, double time) const {
-  add_held(review, time);
+void Frames::survey_in_passing(const polder::Step& review, double time) const {
+  held_ ? add_held(review, time) : fields_.give_box(review);
+}
+
+void Frames::write_in_passing(const polder::Step& review, double time) {
+  if (!held_) return add(fields_.given_boxes(review), time, false, &review);
   if (!drafts_) keep_in_passing(review);
 }
 
 void Frames::keep_in_passing(const polder::Step& review) const {
-  if (held_) held_->settle(review, true);
+  if (held_) return held_->settle(review, true);
+  if (drafts_ && !drafts_->empty(review)) drafts_->publish(store_.describe, &review);
 }
 
 void Frames::hold(double time, bool stands) const {
@@ -75,19 +80,24 @@ void Frames::hold(double time, bool stands) const {
 }
 
 void Frames::write(double time, bool stands) {
-  if (held_) return hold(time, stands);
+  held_ ? hold(time, stands) : add(fields_.gather_boxes(job_), time, stands, nullptr);
+}
+
+void Frames::add(std::span<const Window> boxes, double time, bool stands,
+                 const polder::Step* review) {
   std::vector<polder::Box<2>> tiles;
-  for (const Window& window : fields_.gather_boxes(job_)) tiles.push_back(box_of(window));
+  for (const Window& window : boxes) tiles.push_back(box_of(window));
   mosaic_.set_tiles(job_, tiles);
   const auto cells = [&](const polder::Step& step) {
     return [fill = cells_in(step)](const polder::Box<2>& box, std::span<float> values) {
       fill({values.data(), window_of(box)});
     };
   };
-  if (drafts_ && !stands) return drafts_->add(cells, time);
-  mosaic_.write(cells, [&](Index frame, const std::string& zarray) {
-    return store_.describe(frame, time, zarray);
-  });
+  if (drafts_ && !stands) return drafts_->add(cells, time, review);
+  mosaic_.write(
+      cells,
+      [&](Index frame, const std::string& zarray) { return store_.describe(frame, time, zarray); },
+      review);
 }
 
 void Frames::settle(const polder::Step& outer, bool stands) const {

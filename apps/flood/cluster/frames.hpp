@@ -31,12 +31,14 @@ class Frames {
   // Frames of chosen time steps are shown once their period stands.
   void settle(const polder::Step& outer, bool stands) const;
 
-  // In place of those two, in a review inside an advance. Only held frames need no loop of the job.
-  void hold_in_passing(const polder::Step& review, double time) const;
+  // In place of those two, inside an advance. The first is for the survey before a review.
+  void survey_in_passing(const polder::Step& review, double time) const;
+  void write_in_passing(const polder::Step& review, double time);
   void keep_in_passing(const polder::Step& review) const;
 
  private:
   HeldFrames::Fill cells_in(const polder::Step& step) const;
+  void add(std::span<const Window> boxes, double time, bool stands, const polder::Step* review);
   void hold(double time, bool stands) const;
   void add_held(const polder::Step& step, double time) const;
 

@@ -14,7 +14,6 @@ struct Itinerary {
 };
 
 // Winds the clock to the end of its next stretch.
-Itinerary plan_stretch(const Problem& problem, Clock& clock, bool are_frames_held,
-                       std::size_t most_reviews);
+Itinerary plan_stretch(const Problem& problem, Clock& clock, std::size_t most_reviews);
 
 }  // namespace flood

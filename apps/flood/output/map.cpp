@@ -11,8 +11,8 @@ namespace {
 
 constexpr double kMargin = 100;
 constexpr double kHeadHeight = 110;
-constexpr double kLongestMap = 1400;
-constexpr double kTallestMap = 1000;
+constexpr double kLongestMap = Overview::kLongestSide;
+constexpr double kTallestMap = Overview::kGreatestHeight;
 constexpr double kNarrowestContent = 800;
 constexpr double kKeyHeight = 120;
 constexpr double kChartHeight = 230;

@@ -9,12 +9,24 @@ namespace {
 
 Index divide_up(Index count, Index divisor) { return (count + divisor - 1) / divisor; }
 
+Index least_patch(const Window& grid) {
+  return divide_up(std::max(grid.rows(), grid.columns()), Overview::kLongestSide);
+}
+
+// It comes first. Earlier releases began with a count, and always had the least patches.
+constexpr std::string_view kMark = "overview";
+
 }  // namespace
 
 Overview::Overview(const Window& grid, const Window& cells)
-    : cells_per_patch_(divide_up(std::max(grid.rows(), grid.columns()), kLongestSide)),
-      window_(patches_of(cells)),
-      patches_(window_.size()) {}
+    : Overview(std::max(least_patch(grid), grid.rows() / kGreatestHeight), cells) {}
+
+Overview Overview::for_parts(const Window& grid, std::string_view bytes) {
+  return bytes.starts_with(kMark) ? Overview(grid, grid) : Overview(least_patch(grid), grid);
+}
+
+Overview::Overview(Index cells_per_patch, const Window& cells)
+    : cells_per_patch_(cells_per_patch), window_(patches_of(cells)), patches_(window_.size()) {}
 
 Window Overview::patches_of(const Window& cells) const {
   return {cells.top / cells_per_patch_, cells.left / cells_per_patch_,
@@ -50,7 +62,8 @@ void Overview::add(const Plane<const float>& bed, const Plane<const float>& valu
 }
 
 std::string Overview::bytes() const {
-  std::string bytes(reinterpret_cast<const char*>(&flooded_cells_), sizeof flooded_cells_);
+  std::string bytes(kMark);
+  bytes.append(reinterpret_cast<const char*>(&flooded_cells_), sizeof flooded_cells_);
   return bytes.append(reinterpret_cast<const char*>(patches_.data()),
                       patches_.size() * sizeof(Patch));
 }
@@ -61,6 +74,7 @@ void Overview::add(const Window& cells, std::string_view bytes) {
     bytes.remove_prefix(sizeof value);
     return value;
   };
+  if (bytes.starts_with(kMark)) bytes.remove_prefix(kMark.size());
   flooded_cells_ += take(Index());
   const Plane<Patch> patches{patches_.data(), window_};
   const Window window = patches_of(cells);

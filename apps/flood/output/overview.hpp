@@ -8,11 +8,12 @@
 
 namespace flood {
 
-// The ground of a grid and a value, such as the greatest depth, shrunk to at most kLongestSide
-// patches a side.
+// The ground of a grid and a value, such as the greatest depth, shrunk to about as many
+// patches as the map has pixels.
 class Overview {
  public:
   static constexpr Index kLongestSide = 1400;
+  static constexpr Index kGreatestHeight = 1000;
 
   static constexpr float kNormalWater = std::numeric_limits<float>::min();
 
@@ -30,6 +31,9 @@ class Overview {
 
   // Of the patches that hold `cells`.
   Overview(const Window& grid, const Window& cells);
+
+  // Of the whole grid, for parts like this one. A save may hold those of an earlier release.
+  static Overview for_parts(const Window& grid, std::string_view bytes);
 
   // Land with a value below `least` has none, and from `counted` on it is flooded. `normal_water`
   // is row by row for the bed's window, and 0 on land.
@@ -50,6 +54,8 @@ class Overview {
   Index flooded_cells() const { return flooded_cells_; }
 
  private:
+  Overview(Index cells_per_patch, const Window& cells);
+
   Window patches_of(const Window& cells) const;
 
   Index cells_per_patch_;

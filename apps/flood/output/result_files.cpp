@@ -198,7 +198,7 @@ class DraftFiles final : public Draft, Contents {
       const fs::path home = fs::exists(folder / kFrameStore) ? folder : folder.parent_path();
       write_netcdf_frames(scenario_, home / kFrameStore, folder / kNetcdfFrames);
     }
-    Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
+    Overview overview = Overview::for_parts(scenario_.problem.grid(), unread.front());
     for (Index block = 0; block < blocks_.count(); ++block) {
       overview.add(blocks_.window(block), unread[block]);
     }

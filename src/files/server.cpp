@@ -222,6 +222,7 @@ void Server::look_around() {
     fetching_.clear();
     tell_of_folders();
     serve_those_waiting();
+    read_ahead();
   });
   // Not by the clock: a pause, or the digest of a huge file, is not the store's fault.
   standstill_ = publisher_.take_standstill() ? standstill_ + kLookAroundEvery : Duration();
@@ -231,6 +232,13 @@ void Server::look_around() {
   }
   timer_.expires_after(kLookAroundEvery);
   timer_.async_wait([this](std::error_code) { look_around(); });
+}
+
+// Or a replacement would wait for its libraries to come from the disk, and for their digests.
+void Server::read_ahead() {
+  const Time until = Time::clock::now() + kLookAroundEvery / 5;
+  while (!unread_code_.empty() && Time::clock::now() < until)
+    contents_.digest_of(unread_code_.extract(unread_code_.begin()).value());
 }
 
 void Server::tell_of_folders() {
@@ -271,6 +279,10 @@ void Server::hear(const StoreEntry& entry) {
     const auto records = decode<Ledger>(records_in(entry));
     check([this, records] { checker_.learn(records); });
     publisher_.hear(entry, records);
+    for (const auto& [name, record] : records) {
+      if (!has_had_worker_ && !record.written && !record.first.path.empty())
+        unread_code_.insert(record.first.path);
+    }
     // After a power cut, a machine that had forgotten an acceptance would go by the save.
     const auto is_accepted = [&](const auto& one) {
       return one.second.accepted_in != 0 &&
@@ -337,6 +349,8 @@ Chain Server::save(std::uint64_t edition) {
 }
 
 void Server::restore(const Chain& chain, std::uint64_t edition, bool is_rollback) {
+  has_had_worker_ = true;
+  unread_code_.clear();
   guarded([&] {
     std::vector<Digest> digests;
     for (const Piece& piece : chain.empty() ? Blob() : chain.front().pages)

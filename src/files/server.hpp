@@ -73,6 +73,7 @@ class Server {
   void serve_later(const Caller& caller);
   void serve_unfinished();
   void look_around();
+  void read_ahead();
   void tell_of_folders();
   void check(const std::function<void()>& work);  // again, if the job has written what has changed
   void show_what_needs_checks();
@@ -111,6 +112,8 @@ class Server {
   std::set<std::vector<Digest>> restored_;
   Duration standstill_{};                         // of the publisher
   std::optional<std::string> reason_to_go_back_;  // once the store has heard of it
+  std::set<std::string> unread_code_;             // by path, on a machine that has had no worker
+  bool has_had_worker_ = false;
   bool is_run_recorded_ = false;
   bool has_failed_ = false;
   std::atomic<bool> has_records_ = false;

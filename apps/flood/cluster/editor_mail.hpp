@@ -23,12 +23,30 @@ class EditorMail {
   // The editor takes what all workers give, in order of rank. `merge` may shorten that on the way.
   void gather(const Give& give, const Take& take,
               const std::function<Values(Values)>& merge = std::identity()) const {
-    for (const polder::Step& step : job_.pod().once())
-      step.set(in_pod_, merge(collect(step, members(), give(step))));
+    gather_in_pods(give, merge);
     for (const polder::Step& step : job_.once()) {
       Values all = collect(step, leaders(), step.get(in_pod_));
       step.set(in_pod_, {});
       if (step.rank() == kEditor) take(step, merge(std::move(all)));
+    }
+  }
+
+  // The same for many bytes, which the editor takes where they have arrived, pod by pod.
+  void gather_in_place(
+      const Give& give,
+      const std::function<void(const polder::Step&, std::span<const polder::core::Bytes>)>& take)
+      const {
+    gather_in_pods(give, std::identity());
+    for (const polder::Step& step : job_.once()) {
+      Values own = step.get(in_pod_);
+      if (step.rank() == kEditor) {
+        auto all = swap_in_place<T>(step, {}, leaders().others());
+        all.insert(all.begin(), std::as_bytes(std::span(own)));
+        take(step, all);
+      } else {
+        collect(step, leaders(), std::move(own));
+      }
+      step.set(in_pod_, {});
     }
   }
 
@@ -63,6 +81,11 @@ class EditorMail {
       return ranks;
     }
   };
+
+  void gather_in_pods(const Give& give, const std::function<Values(Values)>& merge) const {
+    for (const polder::Step& step : job_.pod().once())
+      step.set(in_pod_, merge(collect(step, members(), give(step))));
+  }
 
   Circle leaders() const { return {kEditor, job_.ranks(), job_.pod().size()}; }
   Circle members() const {

@@ -340,8 +340,12 @@ class ResultWriter::Writing {
       }
       return bytes;
     };
-    kept_.bytes_mail_.gather(give, [&](const Step& step, const std::vector<char>& bytes) {
-      const auto bodies = split(bytes, &Label::body_size);
+    kept_.bytes_mail_.gather_in_place(give, [&](const Step& step, const auto& of_pods) {
+      std::vector<std::pair<Label, std::string_view>> bodies;
+      for (const polder::core::Bytes bytes : of_pods) {
+        const std::span chars(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+        std::ranges::copy(split(chars, &Label::body_size), std::back_inserter(bodies));
+      }
       const std::vector<BlockPlace>& places = plan(step).places;
       draft->contribute(step.ranks() + turn, [&] {
         in_parallel(bodies.size(), [&](std::size_t at) {

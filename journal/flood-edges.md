@@ -42,7 +42,7 @@ The first three are CPU time and page faults for a box of 1,600 cells square in 
 | The map's patches are no finer than its pixels. Bytes that reach rank 0 at 17,000 cells, by count | 27 MB | 16 MB |
 | A spare reads the workers' libraries ahead, so a replacement's agent finds their digests, and its worker their pages | about 130 files read at the start | none |
 
-All but the last two were in the second run on 112 machines. Its first step came after 7.7 s, so **the start gained nothing that shows.** The keeper's lag fell from 2.4 s to about 0.6 s in each of two rounds, and another straggler took its place.
+All but the last two, which have not been timed, were in the second run on 112 machines. Its first step came after 7.7 s, so **the start gained nothing that shows.** The keeper's lag fell from 0.8 and 1.1 s to about 0.6 and 0.4 s, and another straggler took its place.
 The longest load of the first move fell from 619 to 192 ms of CPU, and the longest summing up at the end from 1,085 to 423 ms. A replacement took 0.96, 1.28 and 2.84 s to start.
 
 | option for thin strips | verdict |
@@ -56,7 +56,7 @@ The longest load of the first move fell from 619 to 192 ms of CPU, and the longe
 
 Such a frame ended the advance twice: to write its draft, and to show it. Each end threw away the steps that machines had run ahead, and each new advance began with two censuses.
 `Mosaic` and `Drafts` now pass their phases as boundaries within a review's superstep. Their marks on disk go by the count of writes and not by loops, so replays needed nothing new.
-FRAMES
+A small forecast with 30 frames on six machines now has 24 or 25 advances where it had 63 or 64, and 771 rounds of the job where it had about 800. The host was too busy to time it: 5.9 and 22.2 s before, and 11.6 and 8.1 s after.
 
 Machines still wait for each other at those boundaries, four to write and two to show, and do not step meanwhile. One phase at each later review would stop nobody, but a frame would then show several periods late.
 
@@ -64,11 +64,13 @@ Machines still wait for each other at those boundaries, four to write and two to
 
 At 16,000 cells, 112 machines took 48 s to bring 2.8 GB in 11,290 files to rank 0. That is 8% of a run of ten minutes. Rank 0's one core is the limit: each turn of 64 MiB took 0.45 s to arrive and 0.75 s to write, of which the worker's own CPU had 0.37 s.
 Its disk would take 330 MB a second. So overlapping the turns, which we had planned, would gain little.
-RASTERS
+Rank 0 now writes the blocks from the packets, and no longer joins them in 64 MiB of fresh memory at each turn. That has not been timed.
+
+`--exchange-every 500` cost nothing that shows: 15.1 s against 16.6 s for 15 million cells on six local machines, in one run each.
 
 ## Progress
 
-The share done moved once in a superstep, which is planned for 4 s on two cores at 4 ns a cell, and took up to 24 s on one core. It now moves after each exchange, and a worker reports it at once if its last report is half a second old.
+The share done moved once in a superstep, which is planned for 4 s on two cores at 4 ns a cell, and so could take 24 s on one core at 12 ns. On 448 machines it stood for 5 to 8 s. It now moves after each exchange, and a worker reports it at once if its last report is half a second old.
 
 ## Not built
 

@@ -69,6 +69,8 @@ Then 1,000 of 1,000 passed. Not built: judging by CPU time, which takes a spinni
 
 ## Stalls and links
 
+[One measure](who-is-waited-for.md) has since replaced this.
+
 Pings between neighbours would find a slow link on any machine, but add messages to every calm job. Instead reports carry the time that the agent has lost to pauses, and echo the time of the last orders.
 The price is that a leader's own slow link looks like a slow network, and is not noticed.
 

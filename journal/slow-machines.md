@@ -1,5 +1,7 @@
 # Slow machines give way to spares
 
+The probe no longer decides: see [who is waited for](who-is-waited-for.md).
+
 ## The problem
 
 Twelve real machines with two cores each ran `wet` at 4x12, with `--protect off`. A step took 2.26 ms. A minute later

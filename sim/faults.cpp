@@ -105,11 +105,11 @@ bool Faults::inflict_mild(FaultKind kind, Agent& victim) {
   return true;
 }
 
-// Only its probe time changes: the protocol sees nothing else of a machine's speed.
+// Only its figures change: the protocol sees nothing else of a machine's speed.
 void Faults::slow_down(Agent& victim) {
   for (Agent* agent : world_.random.percent(50) ? Agents{&victim} : one_in_every_pod(victim)) {
-    agent->host().probe_time *= 2;
-    agent->post(input::Probed{agent->host().probe_time});
+    agent->host().slowness *= 4;
+    agent->post(input::Gauged{agent->host().figures()});
   }
 }
 

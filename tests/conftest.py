@@ -31,6 +31,11 @@ def pytest_addoption(parser):
     add("--first-file-drill", type=int, default=0, help="the seed of the first")
     add("--file-habits", type=lambda text: text.split(","), help="the only ways to draw from")
     add("--soak-crashes", type=int, default=16, help="crashes of one job")
+    add(
+        "--forecast-soak",
+        type=lambda text: [int(word) for word in text.split(",")],
+        help="crashes, bad machines and the seed, for one forecast",
+    )
     add("--timed-crashes", type=int, default=0, help="silent crashes of each kind to time")
     add("--crowd", action="store_true", help="also run 4,096 workers, which takes a large host")
     add("--fleet", type=int, default=0, help="machines to start, crash, stop and resume")

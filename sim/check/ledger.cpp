@@ -115,8 +115,8 @@ void Ledger::install(Pod pod, const PodView& view) {
     const Member& swapped =
         view.swap.is_of_the_lead ? leader_of(views_[index(pod)]) : *view.leaving;
     const Host& slow = world_.agent(swapped.id).host();
-    require(slow.probe_time > Host().probe_time, "{} was swapped, although it is not slow",
-            swapped.name);
+    require(slow.slowness > 1, "{} was swapped, although it is not slow: {}", swapped.name,
+            view.swap.reason);
     swapped_.insert(pod);
   }
   views_[index(pod)] = view;

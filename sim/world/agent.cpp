@@ -36,7 +36,7 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
   host_.agent = this;
   if (host.disk.full || host.disk.is_dead || host.ailment != Ailment::kNone)
     strike();  // the fault outlasts the agent that it hit
-  inbox_.emplace_back(input::Probed{host.probe_time});
+  inbox_.emplace_back(input::Gauged{host.figures()});
   if (world.network.crowding) inbox_.emplace_back(input::Starved{});
   after(0s, [this] { tick(); });
 }

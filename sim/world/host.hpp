@@ -69,13 +69,19 @@ struct Host {
   std::string address;
   std::string domain;
   Disk disk;
-  ProbeTime probe_time = std::chrono::microseconds(40);
+  int slowness = 1;    // of its cores, as its figures tell it
   Duration backlog{};  // by which all that it sends is late
   Ailment ailment{};
   Quarantine quarantine;
   Agent* agent = nullptr;           // while one runs
   StorePort* store_port = nullptr;  // of the last agent
   bool refuses = false;  // without an agent, it refuses connections and is not merely silent
+
+  // Of a job whose sound machines wait for most of the time.
+  MachineFigures figures() const {
+    const float busy = std::min(1.0F, 0.25F * static_cast<float>(slowness));
+    return {.waiting = 1 - busy, .work = {busy, 40e-6F * static_cast<float>(slowness)}};
+  }
 };
 
 }  // namespace polder::sim

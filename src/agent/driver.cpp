@@ -332,6 +332,7 @@ Time Driver::next_turn() const {
 
 void Driver::await_turn(Time due) {
   turn_.expires_at(due);
+  turn_due_ = std::max(due, clock());
   turn_.async_wait([this](std::error_code moved) {
     if (moved) return;
     watch_turn();
@@ -340,10 +341,26 @@ void Driver::await_turn(Time due) {
 }
 
 void Driver::watch_turn() {
+  const Duration late = clock() - turn_due_;
+  const Duration cpu = thread_cpu_time();
+  gauge_.note_turn(late, cpu);
   if (exit_began_ || options_.settings.machines <= kMostMachinesWithoutTurnWatch) return;
   if (core_watch_.is_starved(clock())) on_input(input::Starved{});
-  if (auto note = turn_watch_.begin_turn(clock() - turn_.expiry(), thread_cpu_time()))
+  if (auto note = turn_watch_.begin_turn(late, cpu))
     reporter_.record(std::move(*note), self_.member.name);
+}
+
+void Driver::take_figures() {
+  if (!gauge_.is_due(clock())) return;
+  MachineFigures figures = workers_.figures();
+  if (cpu_probe_) figures.work.cost = static_cast<float>(seconds(cpu_probe_->probe_time()));
+  std::uint64_t bytes = 0;
+  for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
+    const Network::Traffic traffic = network_.value().traffic(lane);
+    bytes += traffic.bytes_sent + traffic.bytes_received;
+  }
+  gauge_.complete(figures, clock(), disk_.use(), bytes);
+  on_input(input::Gauged{figures});
 }
 
 void Driver::on_ring() {
@@ -356,12 +373,7 @@ void Driver::on_ring() {
 void Driver::on_turn() {
   heed_signals();
   give_up_if_the_run_is_gone();
-  // A stencil gives a slow machine fewer cells, which costs far less than swapping it for a spare.
-  const bool tells_speed = cpu_probe_ && !workers_.hold_cells();
-  if (const ProbeTime probe_time = tells_speed ? cpu_probe_->probe_time() : ProbeTime();
-      machine_ && std::exchange(probe_time_, probe_time) != probe_time) {
-    on_input(input::Probed{probe_time});
-  }
+  take_figures();
   if (const auto bytes = machine_ ? memory_watch_.weigh(*machine_, clock()) : std::nullopt)
     on_input(input::Weighed{*bytes});
   watch_disk();
@@ -446,6 +458,8 @@ void Driver::publish(Time now) {
   report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
   report.has_files_to_write = exit_began_ && !has_written_all_;
   if (machine_) report.status = machine_->status();
+  report.pod_save_age = pod_save_.age({report.status.started, report.status.base_ordinal}, now);
+  report.job_save_age = job_save_.age({report.status.started, report.status.job_save}, now);
   if (report.status.storage_stalls) report.holdup = kStorageStalls;
   if (report.status.job && !exit_began_) output_.note_start(*report.status.job, false);
   if (results_) results_->follow(report.status);

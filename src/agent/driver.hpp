@@ -3,10 +3,11 @@
 
 #include <asio/steady_timer.hpp>
 
-#include "agent/cpu_probe.hpp"
 #include "agent/disk/disk.hpp"
 #include "agent/drill/network_faults.hpp"
 #include "agent/file_gate.hpp"
+#include "agent/gauges/cpu_probe.hpp"
+#include "agent/gauges/machine_gauge.hpp"
 #include "agent/output/cause_files.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/result_recorder.hpp"
@@ -50,6 +51,7 @@ class Driver {
   Duration disk_standstill();
   void watch_disk();
   void watch_turn();
+  void take_figures();
   [[noreturn]] void abandon_disk(const std::string& why);
   std::vector<std::string> elders() const;
   void connect();
@@ -113,6 +115,7 @@ class Driver {
   StoreExaminer store_examiner_;
   CoreWatch core_watch_;
   TurnWatch turn_watch_{options_.settings.dead_after / 2};
+  MachineGauge gauge_;
   std::optional<Network> network_;
   std::optional<NetworkFaultFilter> network_faults_;  // only in a drill
   std::unique_ptr<Control> control_;
@@ -130,8 +133,10 @@ class Driver {
   std::string holdup_;
   bool does_disk_stand_ = false;  // as the protocol last heard
   bool has_news_ = true;          // the status has changed in a way that should show at once
-  ProbeTime probe_time_{};        // as the protocol knows it
   Duration unjoined_{};           // counted in turns, so that a pause adds nothing
+  ChangeTimer<std::pair<bool, std::uint64_t>> pod_save_;  // these two with whether a run has begun
+  ChangeTimer<std::pair<bool, Superstep>> job_save_;
+  Time turn_due_;  // never before its timer was set
   Time published_;
   Time report_due_;
   std::optional<Time> exit_began_;

@@ -156,15 +156,17 @@ std::optional<AgentReport> await_drain(MachineStatus machine) {
 
 }  // namespace
 
-int show_status(const fs::path& directory, bool as_json) {
+int show_status(const fs::path& directory, StatusForm form) {
   const JobStatus job = doubt_old_reports(require_job(directory));
-  print_whole_lines(as_json ? to_text(status_json(job)) + '\n' : status_text(job));
+  print_whole_lines(form == StatusForm::kJson  ? to_text(status_json(job)) + '\n'
+                    : form == StatusForm::kWhy ? why_text(job)
+                                               : status_text(job));
   return 0;
 }
 
-int follow_status(const fs::path& directory, bool as_json, std::chrono::duration<double> every) {
+int follow_status(const fs::path& directory, StatusForm form, std::chrono::duration<double> every) {
   while (true) {
-    show_status(directory, as_json);
+    show_status(directory, form);
     std::this_thread::sleep_for(every);
   }
 }

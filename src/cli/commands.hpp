@@ -5,8 +5,9 @@
 
 namespace polder {
 
-int show_status(const std::filesystem::path& directory, bool as_json);
-int follow_status(const std::filesystem::path& directory, bool as_json,
+enum class StatusForm : std::uint8_t { kText, kJson, kWhy };
+int show_status(const std::filesystem::path& directory, StatusForm form);
+int follow_status(const std::filesystem::path& directory, StatusForm form,
                   std::chrono::duration<double> every);  // until it is ended
 int serve_status(const std::filesystem::path& directory, const std::string& address);
 

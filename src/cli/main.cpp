@@ -60,6 +60,8 @@ int dispatch(int count, char** words) {
   CLI::App& status = *app.add_subcommand("status", "Show how a job is doing, or how it ended");
   add_directory(status, path);
   status.add_flag("--json", as_json, "Print JSON");
+  bool asks_why = false;
+  status.add_flag("--why", asks_why, "Say only which machine the job waits for, and for what");
   double every = 0;
   CLI::Option* const follows =
       status.add_option("--every", every, "Show it again at this interval, until Ctrl-C")
@@ -145,8 +147,11 @@ int dispatch(int count, char** words) {
   }
   if (attach) return attach_job(path, page);
   if (add_hosts) return remote::add_hosts(path, hosts);
-  if (*follows) return follow_status(path, as_json, std::chrono::duration<double>(every));
-  if (status) return page.empty() ? show_status(path, as_json) : serve_status(path, page);
+  const StatusForm form = as_json    ? StatusForm::kJson
+                          : asks_why ? StatusForm::kWhy
+                                     : StatusForm::kText;
+  if (*follows) return follow_status(path, form, std::chrono::duration<double>(every));
+  if (status) return page.empty() ? show_status(path, form) : serve_status(path, page);
   if (stop) return finishes ? finish_job(path) : stop_job(path);
   if (stack) return show_stack(path, rank);
   if (name_frames) return print_named_frames(run_options.program);

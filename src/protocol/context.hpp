@@ -54,6 +54,7 @@ struct Context {
   NamedEntries entries;  // for its record
   Superstep shelved{};   // as in the pod's orders
   StoreHealth store_health{};
+  MachineFigures figures;  // as in input::Gauged
   // What the spares that keep in touch with this machine have recorded.
   std::map<MachineId, Voters::Edition> spares;
   std::optional<Time> draining_since;

@@ -140,9 +140,9 @@ struct ResultsDelivered {
   SavePoint point;
 };
 
-// How fast this machine is now.
-struct Probed {
-  ProbeTime probe_time{};
+// All but the link's, which the protocol takes itself.
+struct Gauged {
+  MachineFigures figures;
 };
 
 // The agent has had to queue for a core for a tenth of the last second.
@@ -173,7 +173,7 @@ using Input =
                  input::StoreChanged, input::StoreListed, input::StoreAnswered,
                  input::StoreExamined, input::FileWritten, input::RecordWritten,
                  input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
-                 input::Printed, input::PrintFailed, input::Probed, input::Weighed,
+                 input::Printed, input::PrintFailed, input::Gauged, input::Weighed,
                  input::StopAsked, input::FinishNoted, input::DrainAsked, input::Flowing,
                  input::Stalled, input::MustGoBack, input::ResultsDelivered, input::EntrySet,
                  input::FileChanged, input::DiskStands, input::Starved, input::ShortOfMemory>;

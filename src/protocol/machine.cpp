@@ -156,6 +156,7 @@ void Machine::Parts::handle(Input input, Time now) {
   if (is_written && !context_.disk_failure.empty()) return;
   const bool is_step = std::holds_alternative<input::Received>(input) ||
                        std::holds_alternative<input::Flowing>(input) ||
+                       std::holds_alternative<input::Gauged>(input) ||
                        std::holds_alternative<input::WorkerSaid>(input);
   context_.stirred = context_.stirred || !is_step;
   std::visit(
@@ -204,7 +205,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::ResultsDelivered& delivered) {
             pod_member_->image_store().release(delivered.point);
           },
-          [&](input::Probed& probed) { context_.post.set_probe_time(probed.probe_time); },
+          [&](input::Gauged& gauged) { context_.figures = gauged.figures; },
           [&](input::Starved&) { context_.starved_until = context_.now + kMemoryOfStarving; },
           [&](input::Weighed& weighed) {
             context_.decisions.merge({.seat_memory_bytes = weighed.bytes});

@@ -181,10 +181,8 @@ void PodMember::receive(Letter letter) {
           [&](CauseMessage& word) { causes_.receive(from, std::move(word)); },
           [&](Report& report) {
             learn(report.decisions);
-            if (term_->leader && context_.post.is_newest(letter)) {
-              term_->rank_mover->note(from.id, report);
+            if (term_->leader && context_.post.is_newest(letter))
               term_->leader->receive(from.id, std::move(report));
-            }
           },
           [&](Orders& orders) {
             learn(orders.decisions);
@@ -225,7 +223,7 @@ void PodMember::pass_on(const Contact& from, RoundMessage message) {
 void PodMember::obey(Orders orders) {
   pod_summaries_.learn(std::exchange(orders.summaries, {}));
   term_->ordered = context_.now;
-  term_->orders_sent_at = orders.sent_at;
+  term_->has_heard_its_leader = true;
   seat_lease_.note_orders(orders);
   // Until the leader has heard from all, it knows less than this machine does.
   if (!orders.standing.start) return;
@@ -375,6 +373,11 @@ bool PodMember::is_empty_handed() const {
          image_store_.holdings(orders_.standing.base).empty();
 }
 
+bool PodMember::has_given_way() const {
+  const bool is_swapped = view().leaving == context_.self && view().swap.is_for_its_link;
+  return is_leaving() && (is_swapped || !link_judge_.sickness().empty());
+}
+
 bool PodMember::directs() const {
   return job_leader_ && term_->has_orders && context_.now >= context_.dazed_until;
 }
@@ -483,6 +486,7 @@ void PodMember::think() {
   term_->ring.think();
   seat_lease_.think(view(), term_->ring);
   hang_watch_.think(orders_);
+  take_figures();
   report();
   doubt_the_overdue();
   if (term_->leader) lead();
@@ -501,6 +505,31 @@ bool PodMember::is_at_ease() const {
   return term_->has_orders && is_whole && !context_.draining_since && !triage_.has_a_symptom() &&
          reads_.is_idle() && causes_.is_at_ease() && term_->failure_detector.is_at_ease() &&
          term_->ring.is_at_ease() && std::ranges::none_of(workers_by_seat_, is_busy);
+}
+
+void PodMember::take_figures() {
+  std::uint64_t passed = 0;
+  bool waits = false;
+  for (const auto& [seat, seat_workers] : workers_by_seat_ | std::views::take(1)) {
+    for (const Level level : context_.settings.shape.levels()) {
+      passed += index(seat_workers.exchange(level).delivered());
+      waits = waits || seat_workers.exchange(level).outstanding();
+    }
+  }
+  term_->link_gauge.think(passed);
+  const Duration unchanged = term_->passing.age({passed, waits}, context_.now);
+  term_->stuck_for = waits ? unchanged : Duration();
+}
+
+// Workers tell of a wait only once it is over.
+MachineFigures PodMember::figures() const {
+  MachineFigures figures = context_.figures;
+  figures.link = term_->link_gauge.strain();
+  if (term_->stuck_for > kFiguresSpan / 2) {
+    const double share = std::min(1.0, seconds(term_->stuck_for) / seconds(kFiguresSpan));
+    figures.waiting = std::max(figures.waiting, static_cast<float>(share));
+  }
+  return figures;
 }
 
 void PodMember::report() {
@@ -544,10 +573,9 @@ void PodMember::report() {
   report.draining_for = context_.now - context_.draining_since.value_or(context_.now);
   report.has_an_idle_seat = hang_watch_.has_an_idle_seat();
   report.has_a_second_try = hang_watch_.has_a_second_try();
-  report.paused_for = context_.paused_for;
+  report.figures = figures();
   report.beats = term_->report_timer.beats();
   if (report.beats > 0) report.sent_at = context_.now_with_pauses().time_since_epoch();
-  if (term_->orders_sent_at) report.echo = *term_->orders_sent_at + since_last_orders();
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
@@ -565,7 +593,7 @@ void PodMember::report() {
   // The leader may be a spare that has not heard of this view, and may never hear from the store.
   // The deputies tell it, and the ring only if that is in vain.
   const bool is_early = report.beats > 0 && context_.now - term_->began < 2 * repeat_gap(view());
-  if (!term_->orders_sent_at && !term_->leader && !is_early)
+  if (!term_->has_heard_its_leader && !term_->leader && !is_early)
     context_.post.send(leader_of(view()), ViewNews{pod_, view()});
   context_.post.send(leader_of(view()), std::move(report));
 }
@@ -632,7 +660,7 @@ void PodMember::doubt_the_overdue() {
       context_.now - term_->began < kShortestStall + wake_time(context_.settings))
     return;
   Waits& waits = context_.post.waits();
-  if (!term_->orders_sent_at && !term_->leader) waits.doubt(leader_of(view()).id);
+  if (!term_->has_heard_its_leader && !term_->leader) waits.doubt(leader_of(view()).id);
   for (const Member& member : view().seats) {
     if (term_->leader && !term_->leader->reports().reports().contains(member.id))
       waits.doubt(member.id);

@@ -7,6 +7,7 @@
 #include "protocol/lifecycle/disk_recorder.hpp"
 #include "protocol/membership/failure_detector.hpp"
 #include "protocol/membership/hang_watch.hpp"
+#include "protocol/membership/link_gauge.hpp"
 #include "protocol/membership/link_judge.hpp"
 #include "protocol/membership/rank_mover.hpp"
 #include "protocol/membership/report_timer.hpp"
@@ -59,6 +60,7 @@ class PodMember {
   Pod pod() const { return pod_; }
   Position position() const;  // of the pod's slowest worker, and never from an earlier view
   bool is_protected() const;  // by the leader's word, unless this machine has cause to doubt it
+  MachineFigures figures() const;
   const Lease& lease() const { return seat_lease_.lease(); }
   bool is_root() const { return job_leader_.has_value(); }
   const PodSummaries& pod_summaries() const { return pod_summaries_; }
@@ -74,15 +76,19 @@ class PodMember {
           report_timer(context, pod, ring),
           failure_detector(context, pod, ring),
           view_changer(context, pod),
+          link_gauge(context, pod),
           began(context.now) {}
 
     Ring ring;
     ReportTimer report_timer;
     FailureDetector failure_detector;
     ViewChanger view_changer;
+    LinkGauge link_gauge;
+    ChangeTimer<std::pair<std::uint64_t, bool>> passing;
+    Duration stuck_for{};  // in the present round
     Time began;
     Time ordered = began;  // last, or else when the view began
-    std::optional<Duration> orders_sent_at;
+    bool has_heard_its_leader = false;
     std::optional<PodLeader> leader;
     std::optional<RankMover> rank_mover;  // with the leader
     bool has_orders = false;
@@ -110,7 +116,7 @@ class PodMember {
   void obey(Orders orders);
   void pass_on(const Contact& from, RoundMessage message);
   // It then hands out only what the pod cannot do without, since its frames may not arrive.
-  bool has_given_way() const { return is_leaving() && !link_judge_.sickness().empty(); }
+  bool has_given_way() const;
   bool directs() const;
   bool sees_a_fault() const;
   bool is_running(Rank rank) const;
@@ -122,6 +128,7 @@ class PodMember {
   void detach(const Save& line);
   Position root_position() const;
   void print_lines();
+  void take_figures();
   void report();
   void doubt_the_overdue();
   void lead();

@@ -21,6 +21,7 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
 
   status.pod = pod_member->pod();
   status.is_root = pod_member->is_root();
+  status.figures = pod_member->figures();
   status.lease = pod_member->lease();
   if (const Orders::Standing* orders = pod_member->orders()) {
     status.base_ordinal = orders->base.position.ordinal();
@@ -35,6 +36,9 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
   if (scope == Status::Scope::kMachine) return status;
   status.pods.resize(context.seating.pods().count);
   for (const Summary& summary : pod_member->pod_summaries().summaries()) {
+    if (summary.straggler &&
+        (!status.straggler || summary.straggler->holdup.share > status.straggler->holdup.share))
+      status.straggler = summary.straggler;
     const bool is_shown =
         context.directory.watches(summary.pod) || status.is_root || summary.pod == status.pod;
     if (!is_shown || !context.roster->has(summary.pod)) continue;

@@ -1,6 +1,7 @@
 // How the job stands, for people and the agent. The protocol never acts on it.
 #pragma once
 
+#include "protocol/messages/figures.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/timer.hpp"
 
@@ -52,7 +53,9 @@ struct Status {
   std::uint64_t seat_save_bytes = 0;   // and for each copy of a save
   bool has_stencil = false;            // as in JobDecisions
   Finishing finishing;
-  Lease lease;  // not in reports
+  MachineFigures figures;
+  std::optional<Straggler> straggler;  // the worst that it has heard of from any leader
+  Lease lease;                         // not in reports
 };
 
 // A spare has no pod member.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "model/ids.hpp"
 
 namespace polder {
@@ -31,6 +34,20 @@ class ConditionTimer {
 
  private:
   Time since_ = Time::max();
+};
+
+// Measures how long a value has stayed the same.
+template <class Value>
+class ChangeTimer {
+ public:
+  Duration age(const Value& value, Time now) {
+    if (std::exchange(value_, value) != value) since_ = now;
+    return now - since_;
+  }
+
+ private:
+  std::optional<Value> value_;
+  Time since_;
 };
 
 // How often standing messages are repeated.

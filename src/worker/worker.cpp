@@ -327,6 +327,8 @@ void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
 
 std::vector<core::Packet> Worker::end_swap(StepId step) {
   wait(step);
+  // A superstep of many swaps may be long.
+  if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   return boundaries_.end_swap();
 }
 

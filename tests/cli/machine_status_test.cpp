@@ -113,7 +113,7 @@ TEST_F(Sighted, TheCommandWaitsForTheFinalJobSave) {
     lock.reset();
   });
   testing::internal::CaptureStdout();
-  show_status(job_, true);
+  show_status(job_, StatusForm::kJson);
   EXPECT_EQ(nlohmann::json::parse(testing::internal::GetCapturedStdout()).at("saved_in_memory"), 9);
 }
 

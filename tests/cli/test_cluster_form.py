@@ -197,7 +197,6 @@ def is_pending(pid, number):
 
 
 def test_a_slow_machine_gives_its_ranks_to_a_spare_and_stands_by(start_machine, dawdler):
-    """The first three keep the store, so the fourth is the one that may go."""
     slow = {"LD_PRELOAD": f"{program('libslow_cores.so')} {SANITIZER or ''}"}
     machines = [start_machine(number, machines=4) for number in range(3)]
     machines.append(start_machine(3, machines=4, env=slow))

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-foreach(name IN ITEMS mixer misuser stencil_misuser wide_halos sparse_writer shuttle bulky hoarder toiler streamer frame_writer)
+foreach(name IN ITEMS mixer misuser stencil_misuser wide_halos sparse_writer shuttle bulky hoarder toiler streamer frame_writer plodder)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE polder::polder CLI11::CLI11)
 endforeach()

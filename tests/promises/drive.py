@@ -18,7 +18,7 @@ from promises.record import Setup
 
 PATIENCE_SECONDS = 60  # a job that does not do the next thing by then is ended, and fails the check
 CUT_OFF_SECONDS = 8
-SWAP_DUE_SECONDS = (3.5, 5.5)  # after a machine has become slow
+SWAP_DUE_SECONDS = (7.5, 11.0)  # after a machine has become slow
 MOVE_SECONDS = 0.5  # from the start of a move until the pod is protected
 SURVIVABLE = (
     "pause",

@@ -97,7 +97,7 @@ def seated_in(view: Event) -> set[str]:
 
 
 def slow_in(swap: Event) -> str:
-    """From an event such as "b was 9 times as slow as the rest of its pod"."""
+    """From an event such as "b held up its pod: ..."."""
     return str(swap["text"]).split()[0]
 
 

@@ -4,7 +4,6 @@
 
 #include "fixtures.hpp"
 #include "protocol/membership/casualties.hpp"
-#include "protocol/membership/lag_meter.hpp"
 #include "protocol/membership/quarantine.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -222,33 +221,6 @@ TEST_F(SickMachine, IsSeatedOnlyByAPodThatStandsStill) {
   const Change crash{.evicted = {machine(5)}};
   EXPECT_EQ(names(next_view(view_of({3, 4, 5}), crash, spares).seats), "m3 m4 m3");
   EXPECT_EQ(names(next_view(view_of({3, 3, 5}), crash, spares).seats), "m3 m3 m9");
-}
-
-TEST_F(SickMachine, StandsOutByItsLinkOnlyIfTheOthersAreFaster) {
-  const auto laggard_with = [&](const std::array<Duration, 3>& round_trips) {
-    LagMeter meter(context_, view_of({3, 4, 5}).seats);
-    for (int beat = 0; beat < 100; ++beat) {
-      context_.now += kHeartbeat;
-      for (int number = 3; const Duration trip : round_trips)
-        meter.note(machine(number++).id, {.echo = context_.now.time_since_epoch() - trip});
-      meter.look();
-    }
-    return meter.look().value_or(Laggard{}).reason;
-  };
-  EXPECT_EQ(laggard_with({0ms, 1ms, 90ms}), "the link of m5 took 90 ms for a round trip");
-  EXPECT_EQ(laggard_with({0ms, 60ms, 90ms}), "");
-}
-
-TEST_F(SickMachine, IsFoundAsSoonIfItIsTheLeaderThatStalls) {
-  LagMeter meter(context_, view_of({3, 4, 5}).seats);
-  for (int second = 0; second < 10; ++second) {
-    context_.now += 200ms;
-    context_.paused_for += 800ms;
-    meter.note(machine(3).id,
-               {.paused_for = context_.paused_for, .echo = context_.now.time_since_epoch()});
-    meter.look();
-  }
-  EXPECT_EQ(meter.look().value_or(Laggard{}).reason, "m3 stalled again and again");
 }
 
 TEST(Quarantine, GrowsWithEachRelapseAndIsForgotten) {

@@ -71,7 +71,8 @@ void Disk::perform(effect::WriteFile effect) {
   enqueue([this, effect = std::move(effect)] {
     std::erase(set_aside_, effect.file);
     try {
-      write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
+      gauge_.time(effect.image.header.size() + size_of(effect.image.attachments),
+                  [&] { write_save_file(saves_.path_of(effect.file), effect.file, effect.image); });
     } catch (const std::runtime_error& error) {
       failure_to_save_ = error.what();
       throw;
@@ -108,7 +109,7 @@ void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
   guard_ = guard;
   enqueue([this, record = std::move(effect.record), guard = std::move(guard)] {
     guard.everywhere(record);
-    write_record(record);
+    gauge_.time(0, [&] { write_record(record); });
     guard.once_synced(record);
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason), true});

@@ -9,6 +9,7 @@
 #include "agent/disk/archive.hpp"
 #include "agent/disk/archive_claim.hpp"
 #include "agent/disk/record_guard.hpp"
+#include "agent/gauges/disk_gauge.hpp"
 #include "os/files/disk_watch.hpp"
 #include "os/files/reserve.hpp"
 #include "os/process/task_thread.hpp"
@@ -46,6 +47,7 @@ class Disk {
 
   Duration standstill(Time now) { return watch_.standstill(now); }
   bool is_in_archive() const { return watch_.is_in_archive(); }
+  DiskGauge::Use use() const { return gauge_.use(); }
 
   // Blocks until all effects are carried out. None may follow.
   void finish();
@@ -77,6 +79,7 @@ class Disk {
   bool is_closed_ = false;            // and that is the last of all
   Reserve reserve_;
   DiskWatch watch_;
+  DiskGauge gauge_;
   TaskThread thread_;
 };
 

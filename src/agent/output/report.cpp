@@ -22,7 +22,8 @@ template <class Archive>
 void serialize(Archive& archive, Status& status) {
   archive(status.started, status.pod, status.is_root, status.resumed_from, status.saved,
           status.job_save, status.pods, status.log_bytes, status.log_memory_bytes,
-          status.log_budget_bytes, status.exclusion, status.job, status.run, status.finishing);
+          status.log_budget_bytes, status.exclusion, status.job, status.run, status.finishing,
+          status.figures, status.straggler, status.base_ordinal);
 }
 
 namespace {

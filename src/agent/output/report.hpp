@@ -55,6 +55,8 @@ struct AgentReport {
   bool has_files_to_write = false;  // as it exits
   std::uint64_t seats = 0;          // of the whole job
   std::string archive_folder;
+  Duration pod_save_age{};  // since this machine heard of those
+  Duration job_save_age{};
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
@@ -63,7 +65,7 @@ struct AgentReport {
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
                 forecast, hints, stacks, shared_memory_bytes, memory_bytes, bytes_sent, left,
                 ending, has_lines_to_write, seats, archive_folder, remote_host, cell_holders,
-                agent_cpu, shown, has_files_to_write)
+                agent_cpu, shown, has_files_to_write, pod_save_age, job_save_age)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

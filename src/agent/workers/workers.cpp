@@ -17,6 +17,9 @@ namespace polder {
 namespace {
 
 constexpr Duration kLeastTimeForPace = std::chrono::seconds(1);
+// The pace is that of the last tenth of the run, within these bounds.
+constexpr Duration kShortRecently = std::chrono::seconds(10);
+constexpr Duration kLongRecently = std::chrono::minutes(10);
 
 // An agent that waits for a core holds up all of its workers, and their peers. But workers yield to
 // every other program too, so they yield much only where many of them crowd the agent.
@@ -171,6 +174,7 @@ void Workers::stop(Rank rank) {
   if (output_recorder_) output_recorder_->note_kill(rank);
   stacks_.forget(rank);
   held_saves_.release(rank);
+  gauge_.forget(rank);
   add(spent_by_ended_[rank], ended.mapped().spent);
 }
 
@@ -289,6 +293,7 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     }
   } else if (const auto* account = std::get_if<from_worker::Account>(&message)) {
     worker.spent = account->spent;
+    gauge_.note(rank, worker.process->pid(), worker.spent);
     worker.private_bytes = account->private_bytes;
     note_progress(*account);
     return;
@@ -363,14 +368,15 @@ void Workers::note_progress(const from_worker::Account& account) {
   furthest_ = {fraction_done, std::chrono::steady_clock::now()};
   if (!first_) first_ = furthest_;
   constexpr int kMostMilestones = 32;
-  const Duration half = (furthest_.time - first_->time) / 2;
-  if (recent_.empty() || furthest_.time - recent_.back().time > half / kMostMilestones)
+  const Duration age = furthest_.time - first_->time;
+  const Duration span = std::min(age / 2, std::clamp(age / 10, kShortRecently, kLongRecently));
+  if (recent_.empty() || furthest_.time - recent_.back().time > span / kMostMilestones)
     recent_.push_back(furthest_);
-  while (recent_.size() > 1 && furthest_.time - recent_[1].time > std::max(half, kLeastTimeForPace))
+  while (recent_.size() > 1 && furthest_.time - recent_[1].time > std::max(span, kLeastTimeForPace))
     recent_.pop_front();
 }
 
-// The pace leaves out a slow start, but includes the time lost to faults, as the time to come will.
+// The recent pace includes the time lost to faults, as the time to come will.
 std::optional<Forecast> Workers::forecast() const {
   if (!first_) return std::nullopt;
   Forecast forecast{furthest_.fraction_done};
@@ -398,11 +404,6 @@ bool Workers::heed_finish() const {
     const auto table = entry.second.lock();
     return table && table->table().heeds_finish();
   });
-}
-
-bool Workers::hold_cells() const {
-  return std::ranges::any_of(running_,
-                             [](const auto& rank) { return has_stepped_cells(rank.second.spent); });
 }
 
 void Workers::describe(AgentReport& report, Time now) {

@@ -6,6 +6,7 @@
 #include "agent/drill/evidence.hpp"
 #include "agent/drill/own_output.hpp"
 #include "agent/fingerprint.hpp"
+#include "agent/gauges/worker_gauge.hpp"
 #include "agent/host.hpp"
 #include "agent/output/reporter.hpp"
 #include "agent/workers/held_saves.hpp"
@@ -52,7 +53,7 @@ class Workers {
   std::uint64_t memory_bytes() const;  // of their own
 
   bool heed_finish() const;
-  bool hold_cells() const;  // of a stencil
+  MachineFigures figures() const { return gauge_.figures(); }
 
   // Fills in the workers, their time, their forecast and their hints. It leaves out those not
   // started yet.
@@ -115,7 +116,7 @@ class Workers {
   std::set<std::string> hints_;
   std::map<Rank, std::string> unprinted_;  // also of those that were stopped
   std::optional<Milestone> first_;
-  std::deque<Milestone> recent_;  // some, from the middle of the time since the first on
+  std::deque<Milestone> recent_;  // some, of the time that the pace is taken from
   Milestone furthest_;
   std::optional<ShownProgress> shown_;
   std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`
@@ -125,6 +126,7 @@ class Workers {
                    reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
                  }};
   StackRequest stack_request_ = signals().stack;  // the last that was taken
+  WorkerGauge gauge_;
   std::uint64_t out_of_memory_kills_ = 0;
 };
 

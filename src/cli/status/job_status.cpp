@@ -225,6 +225,21 @@ void merge_progress(JobStatus& job) {
   }
 }
 
+// A machine that came later, or that has yet to hear of a save, does not know when that was.
+void merge_ages(JobStatus& job) {
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    const Status& status = report.status;
+    if (!machine.live || !status.pod || index(*status.pod) >= job.pods.size()) continue;
+    const Duration since =
+        report.host == host_name() ? std::chrono::system_clock::now() - report.written : Duration();
+    if (status.base_ordinal == job.pods[index(*status.pod)].saved.ordinal())
+      job.pod_save_age = std::max(job.pod_save_age, std::optional(report.pod_save_age + since));
+    if (status.job_save == job.job_save)
+      job.job_save_age = std::max(job.job_save_age, std::optional(report.job_save_age + since));
+  }
+}
+
 }  // namespace
 
 JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held) {
@@ -250,7 +265,9 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
   for (MachineStatus& machine : job.machines) machine.live = is_live(machine, job);
   settle_state(job, is_local, is_held);
   if (job.has_ended()) job.forecast.reset();
-  if (job.state == JobState::kRunning) account_for_absent_members(job, is_local);
+  if (job.state != JobState::kRunning) return job;
+  account_for_absent_members(job, is_local);
+  merge_ages(job);
   return job;
 }
 

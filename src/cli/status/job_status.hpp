@@ -17,6 +17,10 @@ struct JobStatus {
   Superstep superstep{};
   Superstep saved{};
   Superstep job_save{};
+  // While it runs, the time since the stalest pod last saved, and since the last job save. Before
+  // a run's first, since it began.
+  std::optional<Duration> pod_save_age;
+  std::optional<Duration> job_save_age;
   std::optional<Forecast> forecast;
   std::optional<ShownProgress> shown;  // the furthest
   std::vector<PodStatus> pods;

@@ -55,6 +55,28 @@ std::vector<Rank> find_late_ranks(const JobStatus& job) {
 
 }  // namespace
 
+std::optional<Straggler> straggler_of(const JobStatus& job) {
+  if (job.state != JobState::kRunning) return std::nullopt;
+  std::vector<const Member*> members;
+  std::vector<MachineFigures> figures;
+  std::optional<Straggler> found_by_a_leader;
+  for (const MachineStatus& machine : job.machines) {
+    const Status& status = machine.report.status;
+    if (!machine.live || !status.pod) continue;
+    if (status.straggler && is_seated(job, status.straggler->member.id))
+      found_by_a_leader = status.straggler;
+    if (status.figures.span == Duration()) continue;
+    members.push_back(&machine.report.member);
+    figures.push_back(status.figures);
+  }
+  // Under --join, only the leaders know the figures of other machines. And a machine holds up its
+  // own pod well before the others notice.
+  std::optional<Holdup> holdup = job.elsewhere.empty() ? find_holdup(figures) : std::nullopt;
+  const bool do_leaders_know_more = found_by_a_leader && found_by_a_leader->holdup.is_slow;
+  if (!holdup || (!holdup->is_slow && do_leaders_know_more)) return found_by_a_leader;
+  return Straggler{*members[holdup->machine], std::move(*holdup)};
+}
+
 Laggards laggards_of(const JobStatus& job) {
   if (job.state != JobState::kRunning) return {};
   std::set<Pod> pods;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/status/job_status.hpp"
+#include "protocol/membership/holdup.hpp"
 
 namespace polder {
 
@@ -11,5 +12,8 @@ struct Laggards {
   std::vector<Rank> ranks;
 };
 Laggards laggards_of(const JobStatus& job);
+
+// The machine that the others wait for, by the measure that decides swaps.
+std::optional<Straggler> straggler_of(const JobStatus& job);
 
 }  // namespace polder

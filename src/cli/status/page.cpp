@@ -7,6 +7,7 @@
 
 #include "cli/launch/ports.hpp"
 #include "cli/status/history.hpp"
+#include "cli/status/laggards.hpp"
 #include "cli/status/status_text.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
@@ -83,7 +84,9 @@ class StatusPage::Server {
     Json data = status_json(status);
     data["dir"] = directory_.string();
     data["headline"] = progress_line(status);
-    data["note"] = status.ending ? describe(*status.ending) : describe_waiting(status);
+    data["note"] = status.ending          ? describe(*status.ending)
+                   : straggler_of(status) ? why_text(status)
+                                          : describe_waiting(status);
     const std::scoped_lock lock(mutex_);
     data["events"] = history_.read();
     return data;

@@ -16,6 +16,35 @@ Json number_or_null(std::optional<T> id) {
   return id ? Json(index(*id)) : Json();
 }
 
+struct Figure {
+  const char* name;
+  const char* help;
+  float (*of)(const MachineFigures&);
+};
+
+constexpr std::array<Figure, 8> kFigures{{
+    {"waiting", "Share of the time in which even the busiest worker waits for others.",
+     [](const MachineFigures& all) { return all.waiting; }},
+    {"crowded", "Share of the time in which other programs keep that worker from a core.",
+     [](const MachineFigures& all) { return all.crowding.share; }},
+    {"stalled", "Share of the time in which the agent does not get to run.",
+     [](const MachineFigures& all) { return all.stalls.share; }},
+    {"cell_seconds", "Time for one step of one of a stencil's cells.",
+     [](const MachineFigures& all) { return all.cells.cost; }},
+    {"round_trip_seconds", "The usual round trip to a pod-mate.",
+     [](const MachineFigures& all) { return all.link.cost; }},
+    {"bytes_per_second", "Traffic in both directions.",
+     [](const MachineFigures& all) { return all.bytes_a_second; }},
+    {"disk_busy", "Share of the time in which the disk takes saves and records.",
+     [](const MachineFigures& all) { return all.disk.share; }},
+    {"disk_seconds_per_mib", "Time for a mebibyte in the last write.",
+     [](const MachineFigures& all) { return all.disk.cost; }},
+}};
+
+bool has_figures(const Status& status) { return status.pod && status.figures.span > Duration(); }
+
+double brief(float figure) { return std::stod(fmt::format("{:.3g}", figure)); }
+
 Json progress_json(const ShownProgress& shown) {
   return {{"start", shown.start}, {"now", shown.now}, {"end", shown.end}, {"unit", shown.unit}};
 }
@@ -47,6 +76,27 @@ Json pods_json(const JobStatus& job) {
   return pods;
 }
 
+Json straggler_json(const std::optional<Straggler>& straggler) {
+  if (!straggler) return nullptr;
+  const auto& [member, holdup] = *straggler;
+  return {{"machine", member.name},
+          {"cause", name_of(holdup.cause)},
+          {"share", brief(holdup.share)},
+          {"slow", holdup.is_slow},
+          {"text", holdup.what}};
+}
+
+Json figures_json(const Status& status) {
+  if (!has_figures(status)) return nullptr;
+  Json figures;
+  for (const Figure& figure : kFigures) figures[figure.name] = brief(figure.of(status.figures));
+  return figures;
+}
+
+Json seconds_or_null(std::optional<Duration> duration) {
+  return duration ? Json(seconds(*duration)) : Json();
+}
+
 Json machine_json(const MachineStatus& machine) {
   const AgentReport& report = machine.report;
   Json workers = Json::array();
@@ -68,6 +118,7 @@ Json machine_json(const MachineStatus& machine) {
           {"paused", machine.paused},
           {"kept_out", kept_out},
           {"storage_stalls", report.holdup == kStorageStalls},
+          {"figures", figures_json(report.status)},
           {"log_bytes", report.status.log_bytes},
           {"log_memory_bytes", report.status.log_memory_bytes},
           {"log_budget_bytes", report.status.log_budget_bytes},
@@ -110,15 +161,16 @@ class Metrics {
   }
   void add(double value) { text += fmt::format("polder_{} {}\n", name_, value); }
 
-  // The label's value is our own word or number, so it needs no escaping.
+  // JSON's escapes are also those of a label, for all that a name can hold.
   void add(std::string_view label, const auto& which, double value) {
-    text += fmt::format("polder_{}{{{}=\"{}\"}} {}\n", name_, label, which, value);
+    text += fmt::format("polder_{}{{{}={}}} {}\n", name_, label, to_text(fmt::format("{}", which)),
+                        value);
   }
 
   std::string text;
 
  private:
-  std::string_view name_;
+  std::string name_;
 };
 
 void add_pod_metrics(Metrics& metrics, const JobStatus& job) {
@@ -162,6 +214,22 @@ void add_machine_metrics(Metrics& metrics, const JobStatus& job) {
       [](const AgentReport& report) { return report.bytes_sent; });
 }
 
+void add_figures(Metrics& metrics, const JobStatus& job) {
+  for (const Figure& figure : kFigures) {
+    metrics.declare(fmt::format("machine_{}", figure.name), figure.help);
+    for (const MachineStatus& machine : job.machines) {
+      const AgentReport& report = machine.report;
+      if (machine.live && !job.has_ended() && has_figures(report.status))
+        metrics.add("machine", report.member.name, brief(figure.of(report.status.figures)));
+    }
+  }
+  const std::optional<Straggler> straggler = straggler_of(job);
+  if (!straggler) return;
+  metrics.declare(fmt::format("waiting_for_{}", name_of(straggler->holdup.cause)),
+                  "Share of the time in which the job waits for that part of that machine.");
+  metrics.add("machine", straggler->member.name, brief(straggler->holdup.share));
+}
+
 }  // namespace
 
 Json status_json(const JobStatus& job) {
@@ -179,12 +247,15 @@ Json status_json(const JobStatus& job) {
           {"saved_in_memory", job.saved},
           {"resumed_from", number_or_null(job.resumed_from)},
           {"job_save", job.job_save},
+          {"saved_in_memory_age", seconds_or_null(job.pod_save_age)},
+          {"job_save_age", seconds_or_null(job.job_save_age)},
           {"shape", job.machines.empty() ? Json() : Json(job.shape.text())},
           {"reason", job.ending ? Json(job.ending->reason) : Json()},
           {"progress", job.shown ? progress_json(*job.shown) : Json()},
           {"fraction_done", forecast ? Json(forecast->fraction_done) : Json()},
           {"seconds_left", forecast ? Json(seconds(forecast->time_left.value())) : Json()},
           {"waiting_for", {{"pods", late.pods}, {"ranks", late.ranks}}},
+          {"why", straggler_json(straggler_of(job))},
           {"worker_seconds", time},
           {"hints", hints},
           {"pods", pods_json(job)},
@@ -207,12 +278,20 @@ std::string status_metrics(const JobStatus& job) {
   metrics.add(index(job.saved));
   metrics.declare("job_save", "The newest superstep that is on disks.");
   metrics.add(index(job.job_save));
+  if (job.pod_save_age) {
+    metrics.declare("saved_age_seconds", "Since the last save of the pod that saved longest ago.");
+    metrics.add(seconds(*job.pod_save_age));
+  }
+  if (job.job_save_age) {
+    metrics.declare("job_save_age_seconds", "Since the last save on disks.");
+    metrics.add(seconds(*job.job_save_age));
+  }
   if (job.shown) {
     metrics.declare("progress", "How far the program says that it has come, in its own unit.");
     metrics.add(job.shown->now);
   }
   if (job.forecast) {
-    metrics.declare("time_left_seconds", "At the pace so far.");
+    metrics.declare("time_left_seconds", "At the recent pace.");
     metrics.add(seconds(job.forecast->time_left.value()));
   }
   metrics.declare("worker_seconds", "Where the time of this host's workers has gone.");
@@ -221,6 +300,7 @@ std::string status_metrics(const JobStatus& job) {
   }
   add_pod_metrics(metrics, job);
   add_machine_metrics(metrics, job);
+  add_figures(metrics, job);
   return metrics.text;
 }
 

@@ -150,10 +150,26 @@ std::string describe_waiting(const JobStatus& job) {
   }
   const Laggards late = laggards_of(job);
   std::vector<std::string> parts;
+  if (const std::optional<Straggler> straggler = straggler_of(job))
+    parts.push_back(
+        fmt::format("{}'s {}", straggler->member.name, name_of(straggler->holdup.cause)));
   if (!late.pods.empty()) parts.push_back(list("pod", numbers(late.pods)));
   if (!late.ranks.empty()) parts.push_back(list("rank", numbers(late.ranks)));
   if (!paused.empty()) parts.push_back(list("paused machine", paused));
   return parts.empty() ? "" : fmt::format("waiting for {}", fmt::join(parts, "; "));
+}
+
+std::string why_text(const JobStatus& job) {
+  if (job.has_ended())
+    return fmt::format("the job's state is {}: it waits for nobody\n", name_of(job.state));
+  if (const std::optional<Straggler> straggler = straggler_of(job)) {
+    const auto& [member, holdup] = *straggler;
+    return fmt::format("{} for the {} of {}, {:.0f}% of the time: {}\n",
+                       holdup.cause == Cause::kDisk ? "saves wait" : "the job waits",
+                       name_of(holdup.cause), member.name, 100 * holdup.share, holdup.what);
+  }
+  const std::string waiting = describe_waiting(job);
+  return (waiting.empty() ? "the job waits for no one machine" : waiting) + '\n';
 }
 
 std::string status_text(const JobStatus& job) {

@@ -23,6 +23,7 @@ std::string progress_line(const JobStatus& job);
 std::string describe_waiting(const JobStatus& job);
 
 // What `polder status` prints.
+std::string why_text(const JobStatus& job);  // one line, for `--why`
 std::string status_text(const JobStatus& job);
 
 }  // namespace polder

@@ -57,7 +57,6 @@ Orders OrderSender::draft(const Orders::Standing& standing,
                           const std::vector<Orders::Limits>& limits,
                           const std::map<MachineId, Report>& reports) const {
   Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
-  orders.sent_at = context_.now.time_since_epoch();
   orders.longest_silence = longest_silence_in(context_, view_, ring_);
   for (const auto& [id, report] : reports) {
     orders.has_an_idle_seat |= report.has_an_idle_seat;

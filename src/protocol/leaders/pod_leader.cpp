@@ -35,6 +35,7 @@ PodLeader::PodLeader(Context& context, PodSummaries& pod_summaries, Pod pod)
 void PodLeader::receive(MachineId from, Report report) {
   if (report.standing.view != view_.number) return;
   if (unconfirmed_) std::erase_if(*unconfirmed_, [&](const Member& m) { return m.id == from; });
+  stragglers_.note(from, report.figures);
   member_reports_.receive(from, std::move(report));
 }
 
@@ -78,6 +79,7 @@ void PodLeader::think(bool sees_a_fault) {
     if (is_running()) scheduler_.think(member_reports_.burden());
   }
   follow_recovery(sees_a_fault);
+  if (restart_) stragglers_.think(*restart_ + scheduler_.timer().cost());
   summarize();
   set_log_limits();
   check_logs_remain();
@@ -154,11 +156,6 @@ void PodLeader::count_saves() {
                               {"cost_us", scheduler_.timer().cost() / 1us}}});
 }
 
-std::optional<Duration> PodLeader::cost_of_a_move() const {
-  if (!restart_ || !noted_protected_ || !can_move()) return std::nullopt;
-  return *restart_ + scheduler_.timer().cost();
-}
-
 // Only a pod that lost more than one machine can find itself behind what the others have dropped.
 void PodLeader::check_logs_remain() {
   if (arbiter_.must_jump_ahead()) return;
@@ -210,10 +207,16 @@ bool PodLeader::is_protected(const Condition& condition) const {
 // Or one slow disk would hold up the saves of every pod. A crash then costs that job save.
 void PodLeader::shelve_line() {
   const JobDecisions& decisions = context_.decisions;
-  const bool waits = decisions.storing > decisions.job_save && is_running() &&
-                     member_reports_.condition().stored == decisions.storing;
+  const bool is_storing = decisions.storing > decisions.job_save && is_running();
+  const bool waits = is_storing && member_reports_.condition().stored == decisions.storing;
   const bool is_overdue = stored_alone_.held(context_.now, waits) > kLongestWaitForOtherDisks;
-  orders_.shelved = is_overdue ? decisions.storing : Superstep{};
+  // A member's write holds on to its copy for as long as it takes.
+  const std::optional<Straggler>& awaited = stragglers_.awaited();
+  if (is_storing && decisions.storing <= decisions.saved && awaited &&
+      awaited->holdup.cause == Cause::kDisk)
+    on_a_slow_disk_ = decisions.storing;
+  const bool is_shelved = is_overdue || (is_storing && on_a_slow_disk_ == decisions.storing);
+  orders_.shelved = is_shelved ? decisions.storing : Superstep{};
 }
 
 std::set<Superstep> PodLeader::missed_lines() const {
@@ -260,7 +263,8 @@ void PodLeader::summarize() {
                                .shelved = orders_.shelved},
                   .spread = spread_,
                   .reach = reach(),
-                  .save_cost = scheduler_.timer().cost()};
+                  .save_cost = scheduler_.timer().cost(),
+                  .straggler = stragglers_.awaited()};
   for (std::size_t level = 0; level < limits_.size(); ++level) {
     Round& floor = summary.floors.emplace_back(limits_[level].floor);
     for (const Member& machine : machines_)

@@ -5,6 +5,7 @@
 #include "protocol/leaders/member_reports.hpp"
 #include "protocol/leaders/order_sender.hpp"
 #include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/membership/stragglers.hpp"
 #include "protocol/saves/save_arbiter.hpp"
 #include "protocol/saves/save_scheduler.hpp"
 
@@ -29,10 +30,8 @@ class PodLeader {
   // It waits for nothing but spares.
   bool is_settled() const { return orders_.released || is_stranded(context_, view_); }
 
-  bool is_protected() const { return pod_summaries_.own().standing.is_protected; }
-
-  // A save and a restart. None until the pod has been protected, and seen to step, in this view.
-  std::optional<Duration> cost_of_a_move() const;
+  bool was_protected() const { return noted_protected_; }  // in this view
+  const Stragglers& stragglers() const { return stragglers_; }
   SaveScheduler& scheduler() { return scheduler_; }
 
   bool needs_another_start() const {
@@ -69,10 +68,12 @@ class PodLeader {
 
   SaveArbiter arbiter_{context_, pod_, member_reports_, spread_, orders_};
   SaveScheduler scheduler_{context_, pod_summaries_, orders_, spread_};
+  Stragglers stragglers_{context_, view_};
   Time began_ = context_.now;
   std::optional<Duration> restart_;  // from then until the first progress
   ConditionTimer alone_;
   ConditionTimer stored_alone_;
+  Superstep on_a_slow_disk_{};  // the last line that has waited for one in this pod
   std::optional<std::vector<Member>> unconfirmed_;  // have not reported since the pod seemed lost
   bool noted_protected_ = false;
   OrderSender order_sender_;

@@ -17,13 +17,15 @@ void RankMover::think(const Save& base, bool has_printed_all) {
   // lacks a domain cannot wait for its next save, unless it has promised a superstep its time.
   const bool cannot_wait = domains_ < kDomains && !has_hung_since(base, view_);
   const bool is_worth_a_rollback = change && (change->drained || cannot_wait);
-  const SaveScheduler::Move move =
+  SaveScheduler::Move move =
       is_worth_a_rollback ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
   const Duration waited =
       change && change->drained ? leader_.reports().of(*change->drained).draining_for : Duration();
   if (!change) change = wider_seating();
   if (!change) change = fitter_seating();
   if (!change) change = faster_seating();
+  if (change && change->drained && change->swap && change->swap->is_for_its_link)
+    move = SaveScheduler::Move::kPressing;
   leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt, waited);
   const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
   if (change && is_ready && has_printed_all) view_changer_.propose(*change, base);
@@ -73,27 +75,22 @@ std::optional<Change> RankMover::fitter_seating() {
   return is_due && leader_.can_move() ? std::optional(change) : std::nullopt;
 }
 
-// Only a pod that could lose a machine at any moment of the move makes one for a faster
-// processor. A machine that lags is sick, and may itself be why its pod is not protected just now.
+// The straggler may itself be why its pod is not protected just now.
 std::optional<Change> RankMover::faster_seating() {
-  const std::optional<Duration> cost = leader_.cost_of_a_move();
-  if (!context_.settings.slow_after || context_.settings.lone || !cost) return std::nullopt;
-  const std::optional<Member> straggler = stragglers_.look();
-  if (!straggler || (stragglers_.is_for_its_processor() && !leader_.is_protected()))
-    return std::nullopt;
+  const Stragglers& stragglers = leader_.stragglers();
+  const std::optional<Straggler>& straggler = stragglers.suspect();
+  if (!straggler || !leader_.was_protected() || !leader_.can_move()) return std::nullopt;
   view_changer_.scout(10 * kHeartbeat);
-  if (!stragglers_.is_due(*cost)) {
+  if (!stragglers.is_due() || context_.is_excused()) {
     lacking_a_spare_ = {};
     return std::nullopt;
   }
-  if (stragglers_.is_for_its_office()) return other_leader(*straggler, stragglers_.swap(*cost));
-  const Change change{.drained = straggler,
-                      .swap = stragglers_.swap(*cost),
-                      .wants_faster = stragglers_.is_for_its_processor()};
+  if (!straggler->holdup.is_slow) return other_leader(straggler->member, stragglers.swap());
+  const Change change{.drained = straggler->member, .swap = stragglers.swap()};
   if (view_changer_.would_leave_it_whole(change)) return change;
   if (lacking_a_spare_.held(context_.now, true) <= *context_.settings.slow_after)
     return std::nullopt;
-  return other_leader(*straggler, stragglers_.swap(*cost));
+  return other_leader(straggler->member, stragglers.swap());
 }
 
 std::optional<Change> RankMover::other_leader(const Member& straggler, Swap swap) const {

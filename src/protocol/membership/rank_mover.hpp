@@ -5,7 +5,6 @@
 
 #include "protocol/leaders/pod_leader.hpp"
 #include "protocol/membership/departure.hpp"
-#include "protocol/membership/stragglers.hpp"
 #include "protocol/membership/view_changer.hpp"
 
 namespace polder {
@@ -23,7 +22,6 @@ class RankMover {
   // Finds spares, has the pod save and wait, and then proposes the view. Call it on every turn.
   // A new root would print again whatever is still on its way, so a move waits for that.
   void think(const Save& base, bool has_printed_all);
-  void note(MachineId from, const Report& report) { stragglers_.note(from, report); }
 
  private:
   std::optional<Change> needed_move();
@@ -42,7 +40,6 @@ class RankMover {
   ConditionTimer refitting_;
   ConditionTimer lacking_a_spare_;
   DrainJudge drain_judge_;
-  Stragglers stragglers_{context_, view_};
 };
 
 }  // namespace polder

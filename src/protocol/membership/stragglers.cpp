@@ -4,65 +4,80 @@
 
 #include <algorithm>
 
+#include "protocol/membership/ring.hpp"
+
 namespace polder {
 namespace {
-
-// Among dozens of virtual machines, a few are always a third slower than the median.
-constexpr double kMuchSlower = 1.5;
 
 // Slowness may follow the work, as where busy threads share cores. Then no swap helps, so each one
 // that comes soon after the last makes the pod wait four times as long for the next.
 constexpr std::uint32_t kMostInARow = 8;
 constexpr int kPatiencesToForget = 8;
 
+// A leader that was paused for longer does not know what has happened meanwhile.
+constexpr Duration kLongestLook = 1s;
+
 }  // namespace
 
-bool is_much_slower(ProbeTime probe_time, ProbeTime than) {
-  return than > ProbeTime::zero() && probe_time > than * kMuchSlower;
+void Stragglers::note(MachineId from, const MachineFigures& figures) {
+  const auto found = std::ranges::find(machines_, from, &Member::id);
+  if (found != machines_.end()) figures_[found - machines_.begin()] = figures;
 }
 
-std::optional<Laggard> Stragglers::slowest_processor() const {
-  const auto probe_time_of = [&](const Member& member) {
-    return context_.post.probe_time_of(member.id);
-  };
-  std::vector<Member> machines = machines_;
-  std::ranges::sort(machines, {}, probe_time_of);
-  const ProbeTime usual = probe_time_of(machines[(machines.size() - 1) / 2]);
-  if (!is_much_slower(probe_time_of(machines.back()), usual)) return std::nullopt;
-
-  // While a keeper hands the store over, the store may not outlive a crash.
-  const std::vector<Member> keepers = context_.roster->keepers();
-  std::erase_if(machines, [&](const Member& member) { return includes(keepers, member.id); });
-  if (machines.empty() || !is_much_slower(probe_time_of(machines.back()), usual))
-    return std::nullopt;
-
-  return Laggard{machines.back(),
-                 fmt::format("{} was {:.1f} times as slow as the rest of its pod",
-                             machines.back().name, 1.0 * probe_time_of(machines.back()) / usual)};
+void Stragglers::think(Duration move) {
+  const Settings& settings = context_.settings;
+  const Duration passed = context_.now_with_pauses() - looked_;
+  if (passed < std::min(kHeartbeat, settings.slow_after.value_or(kHeartbeat))) return;
+  looked_ += passed;
+  move_ = move;
+  awaited_.reset();
+  if (std::optional<Holdup> holdup = find_holdup(figures_))
+    awaited_ = {machines_[holdup->machine], std::move(*holdup)};
+  if (settings.slow_after && !settings.lone) weigh(std::min(passed, kLongestLook));
 }
 
-std::optional<Member> Stragglers::look() {
-  std::optional<Laggard> found = lag_meter_.look();
-  is_for_its_processor_ = !found;
-  if (!found) found = slowest_processor();
-  if (found && (!slowest_ || slowest_->member != found->member))
-    slow_since_ = context_.now_with_pauses();
-  slowest_ = std::move(found);
-  return slowest_ ? std::optional(slowest_->member) : std::nullopt;
+// A leader's office is work too, and in a ring it can pass that on.
+bool Stragglers::would_a_swap_help() const {
+  if (!awaited_) return false;
+  const auto& [member, holdup] = *awaited_;
+  return holdup.is_slow ||
+         (holdup.cause == Cause::kLink && has_ring(view_) && member == leader_of(view_));
 }
 
-Duration Stragglers::patience(Duration move) const {
-  return (*context_.settings.slow_after + 2 * move) * (1 << 2 * view_.swap.in_a_row);
+void Stragglers::weigh(Duration passed) {
+  const bool helps = would_a_swap_help();
+  if (helps && (!suspect_ || suspect_->member == awaited_->member)) {
+    score_ += suspect_ ? passed : Duration();
+    suspect_ = awaited_;
+    is_due_ = is_due_ || score_ >= patience();
+    score_ = std::min(score_, patience());
+    return;
+  }
+  // A pod that stands still for the move waits for nobody.
+  if (!suspect_ || (is_due_ && !helps && is_slower(figures_, suspect_->holdup.machine))) return;
+  score_ -= passed;
+  is_due_ = is_due_ && score_ > patience() / 2;
+  if (score_ > 0s) return;
+  suspect_.reset();
+  score_ = {};
 }
 
-bool Stragglers::is_due(Duration move) const {
-  return slowest_ && context_.now_with_pauses() - slow_since_ >= patience(move);
+// By then the pod has lost as much time as the move will take.
+Duration Stragglers::patience() const {
+  const Holdup& holdup = suspect_.value().holdup;
+  const auto break_even = std::chrono::duration_cast<Duration>(move_ / double{holdup.share});
+  return std::max(*context_.settings.slow_after + std::clamp<Duration>(holdup.lingers, 0s, 1h),
+                  break_even) *
+         (1 << 2 * view_.swap.in_a_row);
 }
 
-Swap Stragglers::swap(Duration move) const {
+Swap Stragglers::swap() const {
+  const auto& [member, holdup] = suspect_.value();
   const std::uint32_t before = view_.swap.in_a_row;
-  const bool is_soon = context_.now_with_pauses() - began_ < kPatiencesToForget * patience(move);
-  return {is_soon ? std::min(before + 1, kMostInARow) : before / 2, slowest_->reason};
+  const bool is_soon = context_.now_with_pauses() - began_ < kPatiencesToForget * patience();
+  return {.in_a_row = is_soon ? std::min(before + 1, kMostInARow) : before / 2,
+          .reason = fmt::format("{} held up its pod: {}", member.name, holdup.what),
+          .is_for_its_link = holdup.cause == Cause::kLink};
 }
 
 }  // namespace polder

@@ -1,47 +1,49 @@
-// A job goes at the pace of its slowest machine. This finds the member of a pod that is worth
-// swapping for a spare, by the probe times that machines report (see input::Probed), and by their
-// lag.
+// Follows whom a pod waits for, until that has lasted long enough to be worth a swap.
 #pragma once
 
-#include "protocol/membership/lag_meter.hpp"
+#include "protocol/context.hpp"
+#include "protocol/membership/holdup.hpp"
 
 namespace polder {
-
-// Whether the first probe time is longer by more than probe times vary. False if either is not
-// known.
-bool is_much_slower(ProbeTime probe_time, ProbeTime than);
 
 // Lives for one view, on the leader.
 class Stragglers {
  public:
   Stragglers(const Context& context, const PodView& view) : context_(context), view_(view) {}
 
-  void note(MachineId from, const Report& report) { lag_meter_.note(from, report); }
+  void note(MachineId from, const MachineFigures& figures);
 
-  // The slowest member, if it is much slower than most of the others. Call it on every turn.
-  std::optional<Member> look();
+  // Call it on every turn, with the time that a save and a restart take.
+  void think(Duration move);
 
-  // Whether that one has been slow for long enough to pay for a move that takes this long.
-  bool is_due(Duration move) const;
+  // Just now, and whether or not it is slow.
+  const std::optional<Straggler>& awaited() const { return awaited_; }
 
-  bool is_for_its_processor() const { return is_for_its_processor_; }
-  bool is_for_its_office() const { return slowest_ && slowest_->is_for_its_office; }
+  // The one that is likeliest to be swapped.
+  const std::optional<Straggler>& suspect() const { return suspect_; }
 
-  // For the next view, if the straggler goes now.
-  Swap swap(Duration move) const;
+  // Whether that one has been waited for long enough.
+  bool is_due() const { return is_due_; }
+
+  // For the next view, if it goes now.
+  Swap swap() const;
 
  private:
-  std::optional<Laggard> slowest_processor() const;
-  Duration patience(Duration move) const;
+  bool would_a_swap_help() const;
+  void weigh(Duration passed);
+  Duration patience() const;
 
   const Context& context_;
   const PodView& view_;
   std::vector<Member> machines_ = machines_of(view_);
+  std::vector<MachineFigures> figures_{machines_.size()};
   Time began_ = context_.now_with_pauses();
-  LagMeter lag_meter_{context_, machines_};
-  std::optional<Laggard> slowest_;
-  Time slow_since_;
-  bool is_for_its_processor_ = false;
+  Time looked_ = began_;
+  Duration move_{};
+  std::optional<Straggler> awaited_;
+  std::optional<Straggler> suspect_;
+  Duration score_{};  // the time in which it was waited for, less that in which it was not
+  bool is_due_ = false;
 };
 
 }  // namespace polder

@@ -6,7 +6,6 @@
 
 #include "model/codec.hpp"
 #include "protocol/membership/casualties.hpp"
-#include "protocol/membership/stragglers.hpp"
 #include "protocol/membership/succession.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -184,27 +183,14 @@ bool ViewChanger::does_the_store_answer() const {
   return context_.now - store_answered_ <= kLongestWaitToSwap;
 }
 
-// Slow spares come last. A swap takes only one that is much faster, and that no pod has needed.
+// A swap takes only a spare that no pod has needed.
 std::vector<Spare> ViewChanger::spares_for(const Change& change) const {
   std::vector<Spare> spares = live_spares();
-  const auto probe_time_of = [&](const Spare& spare) {
-    return context_.post.probe_time_of(spare.member.id);
-  };
   if (change.drained) std::erase_if(spares, std::mem_fn(&Spare::is_kept_out));
-  if (change.swap) {
-    if (!does_the_store_answer()) return {};
-    std::erase_if(spares, [&](const Spare& spare) {
-      return spare.free < context_.settings.slow_after ||
-             (change.wants_faster &&
-              !is_much_slower(context_.post.probe_time_of(change.drained->id),
-                              probe_time_of(spare)));
-    });
-  }
-  std::vector<ProbeTime> probe_times;
-  std::ranges::transform(spares, std::back_inserter(probe_times), probe_time_of);
-  std::ranges::stable_partition(spares, [&](const Spare& spare) {
-    return std::ranges::none_of(probe_times, std::bind_front(is_much_slower, probe_time_of(spare)));
-  });
+  if (!change.swap) return spares;
+  if (!does_the_store_answer()) return {};
+  std::erase_if(spares,
+                [&](const Spare& spare) { return spare.free < context_.settings.slow_after; });
   return spares;
 }
 

@@ -15,7 +15,6 @@ struct Change {
   std::optional<Casualty> casualty;
   std::string fault;                     // empty if the change is planned
   std::optional<Swap> swap;              // if `drained`, or the leader, goes only for its slowness
-  bool wants_faster = false;             // and that is of its processor
   std::optional<std::size_t> hung_seat;  // whose machine stays, since the pod cannot do without it
 };
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "protocol/messages/figures.hpp"
 #include "protocol/messages/records.hpp"
 
 namespace polder {
@@ -176,12 +177,11 @@ struct Report {
   bool has_an_idle_seat = false;  // these two as in HangWatch
   bool has_a_second_try = false;
   Duration draining_for{};
-  Duration paused_for{};         // in all its life
-  std::optional<Duration> echo;  // `sent_at` of its last orders, plus the time since they came
-  Duration sent_at{};            // these two in a ring: by its clock, with its pauses
-  std::uint64_t beats = 0;       // as in ReportTimer. The leader answers each new one
+  MachineFigures figures;
+  Duration sent_at{};       // these two in a ring: by its clock, with its pauses
+  std::uint64_t beats = 0;  // as in ReportTimer. The leader answers each new one
   POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, has_an_idle_seat,
-                has_a_second_try, paused_for, echo, draining_for, sent_at, beats)
+                has_a_second_try, figures, draining_for, sent_at, beats)
 };
 
 // One pod as the other pods see it.
@@ -216,7 +216,9 @@ struct Summary {
   Duration save_cost{};
   Duration run_age{};
   std::uint32_t rollbacks = 0;
-  POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age, rollbacks)
+  std::optional<Straggler> straggler;  // just now, for people
+  POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age, rollbacks,
+                straggler)
 };
 
 // What the root makes of all summaries, at the job level. The fields are named as in PodSummaries.
@@ -294,13 +296,12 @@ struct Orders {
   JobDecisions decisions;
   std::vector<Summary> summaries;   // now and then, for people who ask this machine
   std::optional<Position> slowest;  // of the pod's workers, for the same people
-  Duration sent_at{};               // by the leader's clock
   bool has_an_idle_seat = false;    // the pod
   bool has_a_second_try = false;
   Duration longest_silence{};       // of its members, for their leases
   std::optional<Duration> answers;  // in a ring, `sent_at` of the receiver's last report
-  POLDER_FIELDS(standing, limits, decisions, summaries, slowest, sent_at, has_an_idle_seat,
-                has_a_second_try, longest_silence, answers)
+  POLDER_FIELDS(standing, limits, decisions, summaries, slowest, has_an_idle_seat, has_a_second_try,
+                longest_silence, answers)
 };
 
 // A view that the store has committed, passed on in case the receiver's watch is behind.

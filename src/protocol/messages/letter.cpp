@@ -1,5 +1,7 @@
 #include "protocol/messages/letter.hpp"
 
+#include <cmath>
+
 #include "model/codec.hpp"
 
 namespace polder {
@@ -39,6 +41,11 @@ class Inspector : public cereal::OutputArchive<Inspector> {
     by_level(report.floors);
     by_level(report.logged);
   }
+  void check(const Strain& strain) const { require(std::isfinite(strain.share + strain.cost)); }
+  void check(const MachineFigures& figures) const {
+    require(std::isfinite(figures.waiting + figures.bytes_a_second));
+  }
+  void check(const Holdup& holdup) const { require(holdup.cause <= Cause::kDisk); }
   void check(const ViewNews& news) const {
     require(news.view.seats.size() == seating_.machine_count(news.pod));
   }

@@ -54,6 +54,13 @@ struct Postmark {
   POLDER_FIELDS(pod, view)
 };
 
+// Of a letter that goes directly and in the step lane, and else 0. In microseconds that wrap round.
+struct TimeStamps {
+  std::uint32_t sent = 0;
+  std::uint32_t echo = 0;  // `sent` of the receiver's last such letter, plus the time since it came
+  POLDER_FIELDS(sent, echo)
+};
+
 // Machine ids are never reused, so `to` also keeps out the frames of other runs.
 struct Letter {
   Contact from;
@@ -61,14 +68,14 @@ struct Letter {
   std::uint64_t sequence = 0;  // of the sender's messages, to tell which report is the newest
   bool wants_reply = false;
   LetterBody message;
-  Postmark postmark;                // a spare's is view 0 of pod 0, which is news to nobody
-  ProbeTime probe_time{};           // the sender's
+  Postmark postmark;  // a spare's is view 0 of pod 0, which is news to nobody
+  TimeStamps stamps;
   std::uint64_t last_standing = 0;  // the sequence of its last report, orders or bulletin to `to`
   bool has_inflow = false;          // large frames from `to` are reaching it
   bool observes = false;            // as in Post
   bool is_kept_out = false;         // the sender, for a sickness
   bool does_disk_stand = false;     // the sender's
-  POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time, last_standing,
+  POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, stamps, last_standing,
                 has_inflow, is_kept_out, observes, does_disk_stand)
 };
 

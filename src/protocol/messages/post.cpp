@@ -17,6 +17,10 @@ bool is_standing(const LetterBody& message) {
          std::holds_alternative<Bulletin>(message);
 }
 
+std::uint32_t stamp_of(Time time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+}
+
 }  // namespace
 
 Lane lane_for(std::size_t bytes) { return bytes > kBulkBytes ? Lane::kBulk : Lane::kStep; }
@@ -33,7 +37,7 @@ Post::Peer& Post::peer(const Endpoint& machine) {
 }
 
 void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply) {
-  Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_, probe_time_};
+  Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_};
   if (to.id == self_.id) return own_.push_back(std::move(letter));
   if (is_standing(letter.message)) peer(to).standing_sent = letter.sequence;
   if (const auto known = peers_.find(to.id); known != peers_.end())
@@ -42,6 +46,10 @@ void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants
   letter.observes = observes_;
   letter.is_kept_out = now_ < kept_out_until_;
   letter.does_disk_stand = does_disk_stand_;
+  if (!to.via && lane == Lane::kStep) {
+    const std::optional<std::uint32_t> ahead = peer(to).clock_ahead;
+    letter.stamps = {stamp_of(now_), ahead ? stamp_of(now_) + *ahead : 0};
+  }
   Frame frame = seal(letter);
   if (to.via && lane == Lane::kStep) {
     return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
@@ -112,7 +120,7 @@ bool Post::accept(const Letter& letter) {
   if (!letter.from.via || !sender.was_asked_directly) sender.first_asked.reset();
   sender.gone = false;
   sender.postmark = letter.postmark;
-  sender.probe_time = letter.probe_time;
+  note_stamps(sender, letter);
   sender.is_kept_out = letter.is_kept_out;
   sender.does_disk_stand = letter.does_disk_stand;
   note_progress(sender, letter);
@@ -172,10 +180,22 @@ bool Post::is_gone(MachineId id) const {
   return found != peers_.end() && found->second.gone;
 }
 
-ProbeTime Post::probe_time_of(MachineId id) const {
-  if (id == self_.id) return probe_time_;
+// A trip that seems to be negative has met a pause of this machine, in which its clock stood still.
+void Post::note_stamps(Peer& sender, const Letter& letter) {
+  const TimeStamps& stamps = letter.stamps;
+  // Nobody waits for a letter that comes again, or that a later one has overtaken.
+  if (stamps.sent == 0 || letter.sequence <= sender.newest_stamped) return;
+  sender.newest_stamped = letter.sequence;
+  sender.clock_ahead = stamps.sent - stamp_of(now_);
+  if (stamps.echo == 0) return;
+  const double trip = 1e-6 * std::max(1, static_cast<std::int32_t>(stamp_of(now_) - stamps.echo));
+  RoundTrips& all = sender.round_trips;
+  all = {all.count + 1, all.seconds + trip, all.squares + trip * trip};
+}
+
+Post::RoundTrips Post::round_trips(MachineId id) const {
   const auto found = peers_.find(id);
-  return found == peers_.end() ? ProbeTime::zero() : found->second.probe_time;
+  return found == peers_.end() ? RoundTrips() : found->second.round_trips;
 }
 
 bool Post::is_kept_out(MachineId id) const {

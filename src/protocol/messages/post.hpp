@@ -27,6 +27,9 @@ class Post {
   // The same, and the receiver shows that it lives even if it has nothing to say.
   void ask(const Contact& to, LetterBody message);
 
+  // Has the receiver answer, and holds no silence against it.
+  void sound(const Contact& to) { dispatch(to, Pulse{}, Lane::kStep, true); }
+
   // As a relay.
   void forward(Enclosure letter);
 
@@ -41,9 +44,16 @@ class Post {
   void set_postmark(Postmark postmark) { postmark_ = postmark; }
   void keep_out_until(Time time) { kept_out_until_ = time; }
   Duration exclusion_left() const { return std::max(kept_out_until_, now_) - now_; }
-  void set_probe_time(ProbeTime probe_time) { probe_time_ = probe_time; }
   void set_disk_stands(bool stands) { does_disk_stand_ = stands; }
   bool does_disk_stand() const { return does_disk_stand_; }
+
+  // So far.
+  struct RoundTrips {
+    std::uint64_t count = 0;
+    double seconds = 0;
+    double squares = 0;
+  };
+  RoundTrips round_trips(MachineId id) const;
 
   struct Census {
     std::size_t heard = 0;
@@ -74,10 +84,9 @@ class Post {
   std::optional<Time> last_heard(MachineId id) const;
   bool heard_within(MachineId id, Duration span) const;
   Time last_heard_anybody() const { return last_heard_anybody_; }
-  bool is_gone(MachineId id) const;             // for certain, and its memory with it
-  ProbeTime probe_time_of(MachineId id) const;  // as of its last letter
-  bool is_kept_out(MachineId id) const;         // likewise
-  bool shares_view(MachineId id) const;         // likewise, with this machine
+  bool is_gone(MachineId id) const;      // for certain, and its memory with it
+  bool is_kept_out(MachineId id) const;  // likewise
+  bool shares_view(MachineId id) const;  // likewise, with this machine
 
   bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
   Duration silence(MachineId id) const;  // since it began to owe one, until that question lapses
@@ -103,19 +112,21 @@ class Post {
     std::uint64_t standing_heard = 0;
     std::uint64_t standing_missed = 0;
     std::optional<Postmark> postmark;
-    ProbeTime probe_time{};
+    std::optional<std::uint32_t> clock_ahead;  // its last stamp, less the stamp of when that came
+    std::uint64_t newest_stamped = 0;
+    RoundTrips round_trips;
     bool is_kept_out = false;
     bool does_disk_stand = false;
     bool gone = false;
   };
 
   Peer& peer(const Endpoint& machine);
+  void note_stamps(Peer& sender, const Letter& letter);
   void note_progress(Peer& sender, const Letter& letter);
   void dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply);
 
   Contact self_;
   Postmark postmark_;
-  ProbeTime probe_time_{};
   bool observes_ = false;
   bool does_disk_stand_ = false;
   const Time& now_;

@@ -203,7 +203,8 @@ struct Swap {
   std::uint32_t in_a_row = 0;   // how many have, each soon after the last
   std::string reason;           // only in the view that the swap made
   bool is_of_the_lead = false;  // likewise
-  POLDER_FIELDS(in_a_row, reason, is_of_the_lead)
+  bool is_for_its_link = false;
+  POLDER_FIELDS(in_a_row, reason, is_of_the_lead, is_for_its_link)
 };
 
 // Who sits where in one pod. Each new view restarts the pod's workers from a save.

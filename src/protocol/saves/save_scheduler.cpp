@@ -127,7 +127,10 @@ void SaveScheduler::relieve_logs() {
 
 void SaveScheduler::set_moving(std::optional<Move> move, Duration waited) {
   if (std::exchange(move_, move) == move) return;
-  move_due_ = context_.now + std::max(kLongestParking - waited, kShortestParking);
+  // A rollback costs about that much.
+  const Duration longest =
+      move == Move::kPressing ? pod_summaries_.save_interval() : kLongestParking - waited;
+  move_due_ = context_.now + std::max(longest, kShortestParking);
   orders_.park_at.clear();
 }
 
@@ -150,7 +153,7 @@ void SaveScheduler::park() {
 }
 
 bool SaveScheduler::is_ready_to_move() const {
-  const bool is_overdue = move_ == Move::kNeeded && context_.now > move_due_;
+  const bool is_overdue = move_ != Move::kWanted && context_.now > move_due_;
   SavePoint saved = orders_.base.point;
   if (saved.level == kDetached) saved.level = kJobLevel;
   return move_ && (orders_.park_at.contains(saved) || is_overdue);

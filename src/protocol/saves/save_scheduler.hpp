@@ -26,7 +26,8 @@ class SaveScheduler {
 
   // To move ranks without a rollback, the pod saves and goes no further. If that takes too long, a
   // move that is needed is made all the same. The time that it has `waited` for its turn counts.
-  enum class Move { kNeeded, kWanted };
+  // So is one that is pressing, since its cause slows the save too.
+  enum class Move { kNeeded, kWanted, kPressing };
   void set_moving(std::optional<Move> move, Duration waited = {});
   bool is_ready_to_move() const;  // of a pod that runs
   bool wants_line() const;

@@ -1,4 +1,4 @@
-#include "agent/cpu_probe.hpp"
+#include "agent/gauges/cpu_probe.hpp"
 
 #include <pthread.h>
 #include <sched.h>

@@ -1,5 +1,5 @@
-// Measures how fast this machine's cores are, which changes with what shares them: see
-// input::Probed.
+// Measures how fast this machine's cores are, which changes with what shares them. It accuses no
+// machine, but only tells whether one that others wait for is slow or has more work.
 #pragma once
 
 #include <atomic>

@@ -39,7 +39,7 @@ The owner cannot know the value after this round's adds without a second round. 
 
 ## Each change's gain
 
-A quiet 32-core AMD EPYC, `2x3` on six protected machines of one core, over loopback. The peer is MPICH over TCP. These are mean ms a step of three runs in turn, with job boundaries, and all digests agreed.
+A quiet 32-core AMD EPYC, `2x3` on six protected machines of one core, over loopback. The peer is MPICH over TCP. These are mean ms a step of three runs in turn, with job boundaries, and all digests agreed. `default-arrays-trials.patch` has the switches.
 
     bench/polder-bench local {polder,nested},tiny,relax,none,mpi=mpich,steps=1500,--rows=1500,--columns=1111
 
@@ -87,10 +87,12 @@ Saves and publications already share their pieces, which travel by digest, and o
 
 ## Not measured
 
-These changes were not timed with faults, on real machines or in a pod of 64, and their memory was not measured. They free none, so the aim of five states is surely missed.
-So is that of 12 sends in a pod of 64: the barrier's tree alone gives a seat at its top 31.
+These changes were not timed with faults, on real machines or in a pod of 64.
+The aim of 12 sends in such a pod cannot be met yet: the barrier's tree alone gives a seat at its top 31.
+They free no memory. In one run with a band, machines of 128 MiB peaked at 1,029 to 1,062 MiB with their logs, or 8 states against an aim of five and the log.
 
 ## Tests
 
 `tests/worker/drawn_reads.hpp` draws programs whose reads change from step to step, with views, small and large writes, split boundaries and relayouts, and has a serial model of them.
 They run on threads from every save, and as real processes through crashes. They passed before these changes too, which checks the model.
+A planted bug, which trusted pushed values despite other writes, failed them in one shape of three.

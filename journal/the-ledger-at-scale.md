@@ -52,6 +52,34 @@ The changes were measured only together. There are more letters than before beca
 It stays for up to the cut-off time, while the chosen keepers among the voters would be no quorum without it. Otherwise it leaves after 10 s as before, since its pod may need it as a spare.
 `test_evicted_keepers_keep_the_store_until_others_can` delays all new members by 12 s. Before, it left one member of the store, and the job was never protected again.
 
+## What else grows with the fleet
+
+[A patch](the-ledger-at-scale-census.patch) logs every letter of real agents. These are two runs of `coast` with 6,400 cells, 100 s and no rasters, under `--local`. The larger was before these changes. The last column is from the code.
+
+| path, at its busiest machine | 2x20 | 4x20 | at 64x64 |
+|---|---|---|---|
+| peers of any machine; of the median one | 39; 21 | 49; 21 | about 150, for a leader that is a planner too |
+| entries of the ledger; their KB | 165; 223 | 250; 255 | about 7,000; 2,000 |
+| peers for parcels in the job, at a stencil's planner | 39 | 27 | a group has under 64 teams. The forecast's editor has 63 more |
+| peers for results within a pod | 19 | 19 | 63 |
+| orders and reports a second, at a leader | 196 | 206 | 240 and saves |
+| the barrier's totals in the whole run, at the median machine, KB | 49 | 76 | about 3,000, from gathers |
+| the cause log at the root, in and out, KB | 489 | 638 | 4 KB a machine, so 16 MB in |
+| letters of the ending | 89 | 105 | about 400 |
+| spares' letters to the root, a second | 2 | 2 | 64 |
+
+**One more path led from every machine to the root.** A worker that is to write to a Zarr store waits until its causes are on disk, and its agent asked the root 20 times a second. That would be 80,000 questions a second, on 4,096 links.
+It now asks its leader, which asks once for its pod, and both ask ever less often. `coast` writes no such store, so we found this by reading. The root also repeats a poll of all pods no sooner than 0.2 s at that size, where it was 0.05 s.
+
+**The cause log is the next to grow.** A stencil observes values in each leg, and the first line after a job save brings them all to the root. That is about 170 bytes for each team and leg: 170 MB for 4,096 teams and 240 legs, shipped to the disks 256 KB at a time.
+A forecast on 448 machines [once halted there](keepers-work.md#do-4096-agents-finish). That was before values went in bounded parts, and we have not seen it since.
+
+Rasters and the launcher's lines were not counted. Rasters pass through each pod's first seat to the editor, so their load goes by the grid.
+
+## The keeper that was evicted among 448
+
+It fell silent 6 s after the plan, while the machines told each other of their inputs. It had 64 envoys to serve and ten workers on its core, so the same cause is likely. But only pods with rings noted late turns, so we cannot show it. All jobs of over 16 machines do now.
+
 ## Not taken
 
 - **Each machine hears only of the parts that it reads.** That ends the square. But a part that is known may be read after its file has changed, and one that is not may not. And a resume takes the ledger from any one disk. Both need all parts everywhere.

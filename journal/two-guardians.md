@@ -32,6 +32,13 @@ If that was over a tenth of a second in any second of the last minute, and the p
 
 It rests on the accuser's host, and not on the suspect's. So it helps where all hosts are crowded, and not where one is.
 
+`one-crash-sets-off-a-chain-of-evictions` has 64 real agents on two cores. In 10 runs of 10, at a load of about 300, its crash evicted no live machine, where two of ten had had chains. One run evicted a machine before the crash. The longest stall after the crash was 18 to 26 s in most.
+
+## A file that took ten seconds to find
+
+After a crash in every pod, the simulator once took 10.9 s until all were protected. The spare shared a domain with the seat opposite, so the lost seat's partner and third holder both moved, and no due holder had its file.
+The search then asked all 128 machines of two pods in their order, five a second. It now begins with the opposite seat, and goes on from the seat's own place. This was older than the guardians, and showed because they changed the random draws.
+
 ## What failed
 
 **Tips that follow from tips.** If both guardians of a machine are lost with it, the leader could look into the wards of each suspect. But each step down such a chain costs 0.1 s, and two partners guard each other, so neither has *only* suspects for guardians.

@@ -49,6 +49,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Taking back what an MPI program wrote after its save](taking-back-files.md)
 - [MPI's messages on supersteps](mpi-on-supersteps.md)
 - [Should plain C and C++ programs be saved as images?](images-as-the-default.md)
+- [A user's own model on default arrays](default-arrays.md)
+- [`polder check` compares shapes](comparing-shapes.md)
 
 ## Saves and logs
 
@@ -76,6 +78,14 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A storm of leaders, and the ring that ends it](storm-of-leaders.md)
 - [A barrier that follows the pods, and offices on hosts of their own](barrier-by-pods.md)
 - [The ring and the offices, on real machines](ring-on-real-machines.md)
+- [The ledger of inputs, and the store that died with its keepers](the-ledger-at-scale.md)
+- [Two guardians, and who gets longer at a start](two-guardians.md)
+- [Whoever the others wait for is swapped](who-is-waited-for.md)
+- [Lost packets on kernels before 6.15: not solved](lost-packets.md)
+- [Starting short of machines](starting-short.md)
+- [One Slurm step for a block](one-step-for-a-block.md)
+- [Ending early](ending-early.md)
+- [Debugging a worker](debugging-a-worker.md)
 - [Losing keepers, and who can take their place](losing-keepers.md)
 - [Bottlenecks on the way to 4,096 machines](scale.md)
 - [Catching a replay that differs](replay-checks.md)
@@ -116,6 +126,11 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Cuts from a census of the work](stencil-census.md)
 - [Deep banks, and a reach for each box](stencil-banks.md)
 - [Where the schedule, the ring and the launcher stand](after-the-new-schedule.md)
+- [What the forecast waits for on real machines](waiting-on-real-machines.md)
+- [What a forecast's machines wait for](stencil-critical-path.md)
+- [A slope for each side of a box](stencil-reach-map.md)
+- [Costs from the sweeps' own time](stencil-timed-costs.md)
+- [The forecast on the largest fleet](the-largest-fleet.md)
 
 ## The flood model
 
@@ -125,6 +140,8 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [What an input file means](flood-inputs.md)
 - [The flood kernel](flood-kernel.md)
 - [A faster step in open water](flood-open-water.md)
+- [One pass over a row, and slack water](flood-slack-water.md)
+- [A forecast outside its steps](flood-edges.md)
 - [A forecast in one advance](flood-schedule.md)
 - [A forecast's restart, and the size of its first save](flood-restart.md)
 - [The flood model on the stencil library](flood-on-the-stencil.md)
@@ -205,6 +222,10 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A look cuts nothing](looks-cut-nothing.md)
 - [A book tells whose rows a shared log holds](shared-logs.md)
 - [A missing note does not mean that nothing was written](missing-notes.md)
+- [The job's record says what its notes may lack](lost-notes.md)
+- [No file changes before its run is on a disk](record-before-change.md)
+- [When a live Zarr store counts as whole](live-stores.md)
+- [The code for files is a layer, and workers send it real messages](one-file-layer.md)
 - [The kernel passes on the calls of a tool that lacks the library](static-tools.md)
 - [A machine that lacks a shared mount is sick](missing-mounts.md)
 - [What no restart can go on with is refused in a calm run](refusing-in-calm-runs.md)

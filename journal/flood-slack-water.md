@@ -85,3 +85,15 @@ These ran side by side on an AMD EPYC, three times each. The same program varied
 - Films are half the cells, and are still moved and copied at every step. Moving them once in a stride would change the numbers.
 - Water with a stride of 2 or 4 is never slack.
 - The short steps copy their cells in and out, which costs as much as their arithmetic.
+
+## Whole commands against the release
+
+On an EPYC with AVX2, in a sandbox of their own: user seconds, as the median and range of three runs in turn.
+
+| | `40150740` | `8b362320` |
+|---|---|---|
+| a strip of `coast`, land 7, 700 s | 14.1 (13.9 to 14.4) | 10.7 (10.3 to 10.9) |
+| `coast`, 1,600 cells, seed 23 | 15.5 (15.3 to 16.2) | 13.5 (13.4 to 13.9) |
+| Test 8A | 8.67 (8.56 to 8.78) | 9.03 (8.81 to 9.58) |
+| Malpasset | 2.90 (2.68 to 3.07) | 2.96 (2.87 to 3.47) |
+| Merewether | 9.05 (9.01 to 10.03) | 8.98 (8.79 to 9.45) |

@@ -96,3 +96,8 @@ They free no memory. In one run with a band, machines of 128 MiB peaked at 1,029
 `tests/worker/drawn_reads.hpp` draws programs whose reads change from step to step, with views, small and large writes, split boundaries and relayouts, and has a serial model of them.
 They run on threads from every save, and as real processes through crashes. They passed before these changes too, which checks the model.
 A planted bug, which trusted pushed values despite other writes, failed them in one shape of three.
+
+## A pushed cell that was not its owner's
+
+Reader and owner each apply a round's writes. Reading the code found two ways in which they differed, and a test showed both: the sum of two NaNs kept another one in each place, and a rank with another rounding mode rounded its own way.
+So a sum that is NaN is read from its owner, and a worker whose arithmetic is not the default neither pushes nor trusts a push.

@@ -1,6 +1,9 @@
 // What is spared. drawn_reads_test.cpp checks the values.
 #include <gmock/gmock.h>
 
+#include <bit>
+#include <cfenv>
+
 #include "hub.hpp"
 
 namespace polder::testing {
@@ -43,6 +46,33 @@ TEST(HotCells, TakeTwoRoundsIfAHaloShowsThem) {
   const auto hub = run_hot_cells(9);
   EXPECT_GE(rounds_of_pod(*hub), 2 * kSteps);
   for (const Hub::Worker& worker : hub->workers) EXPECT_LE(worker.reads, 5);
+}
+
+// Rank 1 adds to a cell of rank 0 in every step, and reads it both ways. A box is never pushed.
+void expect_the_owners_bits(double first, double added, int rank_that_rounds_up = -1) {
+  Hub hub("1x2");
+  hub.save_every.clear();
+  const auto program = [&](Job& job) {
+    std::fesetround(job.rank() == rank_that_rounds_up ? FE_UPWARD : FE_TONEAREST);
+    const auto cells = job.array<double>("cells", {20});
+    for (auto& epoch : job.once()) {
+      for (auto& step : epoch.pod().supersteps(40)) {
+        if (job.rank() != 1) continue;
+        const auto pushed = std::bit_cast<std::uint64_t>(step.get(cells, 5));
+        EXPECT_EQ(pushed, std::bit_cast<std::uint64_t>(step.get_box(cells, {5, 6}).at(0)));
+        step.number() % 2 == 0 ? step.put(cells, 5, first) : step.add(cells, 5, added);
+      }
+    }
+    std::fesetround(FE_TONEAREST);
+  };
+  EXPECT_EQ(hub.run(program), "");
+}
+
+TEST(HotCells, HaveTheOwnersNaN) { expect_the_owners_bits(-std::nan(""), std::nan("")); }
+
+TEST(HotCells, AreRoundedAsByTheirOwner) {
+  expect_the_owners_bits(1, 1e-30, 0);
+  expect_the_owners_bits(1, 1e-30, 1);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "worker/rounds/pushed_cells.hpp"
 
+#include <pmmintrin.h>
+
 #include "model/reserved_results.hpp"
 
 namespace polder::worker {
@@ -28,6 +30,16 @@ void append(std::string& part, std::size_t most_bytes, const PushedCells::Cell& 
                     static_cast<std::uint16_t>(value.size())};
   if (part.size() + sizeof entry + value.size() <= most_bytes)
     part.append(chars_in(core::bytes_of(entry))).append(chars_in(value));
+}
+
+// Owner and reader each apply the writes, so both must round as the other does.
+bool has_usual_arithmetic() {
+  return (_mm_getcsr() & (_MM_ROUND_MASK | _MM_FLUSH_ZERO_MASK | _MM_DENORMALS_ZERO_MASK)) == 0;
+}
+
+// Which of two NaNs a sum keeps is the compiler's choice, in each place anew.
+bool is_nan(core::Type type, const std::byte* value) {
+  return with_number_type(type, [&]<class T>(T) { return std::isnan(load_unaligned<T>(value)); });
 }
 
 }  // namespace
@@ -63,6 +75,7 @@ void PushedCells::contribute(Round round, Collectives& own) {
   const std::size_t most_bytes = share_of_tally(shape_.sizes.back());
   std::string part;
   std::erase_if(pushing_, [&](const auto& entry) { return entry.second + kRoundsOfAWish < round; });
+  if (!has_usual_arithmetic()) pushing_.clear();
   for (const auto& [cell, wished] : pushing_) {
     SharedArray& array = catalog_[cell.array];
     const Bytes tile(array.tile().front(), array.tile().format().bytes);
@@ -79,7 +92,7 @@ void PushedCells::contribute(Round round, Collectives& own) {
 
 void PushedCells::take(Round round, const Tally& total, std::span<const TalliedRecords> writes) {
   const auto pushed = total.collectives.by_result.find(kPushedCells);
-  if (pushed == total.collectives.by_result.end()) return;
+  if (pushed == total.collectives.by_result.end() || !has_usual_arithmetic()) return;
   const bool sees_all_writes = !total.wrote && !catalog_.traffic(shape_.pod_level()).transfers_show;
   for (const auto& [sender, part] : pushed->second.parts)
     take_part(round, bytes_in(part), sees_all_writes);
@@ -92,9 +105,11 @@ void PushedCells::take(Round round, const Tally& total, std::span<const TalliedR
                      for (std::size_t at = 0; at < write.values.size(); at += size) {
                        const auto found = known_.find({write.offset + at, some.owner, array.id()});
                        if (found == known_.end() || found->second.round != round) continue;
-                       apply_operation(operation, array.element().type,
-                                       reinterpret_cast<std::byte*>(found->second.value.data()),
-                                       write.values.subspan(at, size));
+                       auto* const value = reinterpret_cast<std::byte*>(found->second.value.data());
+                       const core::Type type = array.element().type;
+                       apply_operation(operation, type, value, write.values.subspan(at, size));
+                       if (operation == Operation::kAdd && is_nan(type, value))
+                         found->second.round.reset();
                      }
                    });
   }

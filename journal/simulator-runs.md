@@ -131,3 +131,12 @@ From the seeds 300000000, 1300000000, 2300000000 and 1000300000000, and then fro
 | with those mends | 41,200 | four reads that waited |
 
 All five waits were in the range whose arrays are [open on demand](bugs/read-of-an-array-on-demand-waits-for-its-crashed-owner.md). We did not trace them.
+
+## A swap that overtakes drains
+
+Seed 9129, one of the first 10,000, stopped for a drain within the promise. A leader proposed to swap a slow machine while the store was out. Then the leader and the only spare were drained,
+which the simulator took for safe, since the pod had two other machines. The store came back and committed the swap, so one of those two left for a spare that was gone.
+
+The stop, with a job save, is what [the manual](../docs/guarantees.md#time-limits) says of a drain that would leave one domain. Bringing the slow machine back did not help: it is kept out, and a drain takes no such spare.
+The check still allows no halt. The simulator now adds a host when a swap leaves a pod fewer than two domains that are not being drained, as it does when a pod's last resort is drained.
+A drain could instead take a machine that is kept out only for its slowness. We have not tried that.

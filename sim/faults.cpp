@@ -48,6 +48,9 @@ void Faults::on_commit(const StoreEntry& entry) {
   if (ledger_.view(pod).fault.find(" is sick") != std::string::npos)
     swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
   if (ledger_.view(pod).swap.reason.empty()) return;
+  // A swap that was already proposed can overtake drains that counted on the slow machine, and seat
+  // a drained spare. The slow one is then kept out, so only a new host keeps the job from stopping.
+  if (scenario_.within_promise && domains_after_drains(ledger_.view(pod).seats) < 2) add_spare();
   Agents agents = ledger_.members(pod);
   if (!ledger_.view(pod).swap.is_of_the_lead)
     agents.push_back(swapped_out_.emplace_back(&world_.agent(ledger_.view(pod).leaving->id)));
@@ -369,8 +372,16 @@ void Faults::drain(Agent& victim) {
   victim.strike();
   victim.post(input::DrainAsked{});
   drained_.insert(&victim);
-  if (scenario_.within_promise && was_a_last_resort(victim))
-    boot_spare(world_.add_host(fmt::format("d{}", world_.hosts.size())), world_.random.up_to(2s));
+  if (scenario_.within_promise && was_a_last_resort(victim)) add_spare();
+}
+
+void Faults::add_spare() {
+  boot_spare(world_.add_host(fmt::format("d{}", world_.hosts.size())), world_.random.up_to(2s));
+}
+
+std::size_t Faults::domains_after_drains(std::vector<Member> members) const {
+  std::erase_if(members, [&](const Member& m) { return drained_.contains(&world_.agent(m.id)); });
+  return count_domains(members);
 }
 
 // Whether the pod that evicted it has no other way back to a second domain. A drained machine is no
@@ -382,8 +393,7 @@ bool Faults::was_a_last_resort(const Agent& drained) {
     if (!includes(view.evicted, drained.member().id)) continue;
     std::vector<Member> left = former_members(view);
     left.insert(left.end(), view.seats.begin(), view.seats.end());
-    std::erase_if(left, [&](const Member& m) { return drained_.contains(&world_.agent(m.id)); });
-    return count_domains(left) < 2;
+    return domains_after_drains(std::move(left)) < 2;
   }
   return false;
 }

@@ -47,6 +47,7 @@ class Faults : public Observer {
   bool may_strand();
   bool was_a_last_resort(const Agent& drained);
   bool leaves_a_stranded_pod(const Agent& agent) const;
+  std::size_t domains_after_drains(std::vector<Member> members) const;
 
   void drain(Agent& victim);
   void crash(const Agents& victims);
@@ -55,6 +56,7 @@ class Faults : public Observer {
   void break_link(Agent& victim);
   void respawn(Host& host, bool is_awaited = false);
   void rescue();
+  void add_spare();
   void return_swapped_out();
   void boot_spare(Host& host, Duration delay);
 

@@ -48,6 +48,10 @@ It now draws a partial cut within the promise, for four cut-off times, and then 
 
 A machine that has given way now hands out only the saves that it is asked for, and is otherwise like one that has crashed.
 
+Seed 2000000746 halted for a sound link. Only a `Fetch` settled the wait for an offer, but a holder that lacks no piece answers `Mirrored` at once, so that wait was left to lapse after 4 s.
+A pod rolled back twice, and offered the same publication at 0.8, 4.6 and 6.9 s. Each offer was answered within 5 ms, yet the three counted as one stall of over 6 s.
+The wait now also ends when the holder is known to have the publication. Of 180 schedules, that changed the events of this one and one other.
+
 ## Cost
 
 On real agents in network namespaces, the forecast stood still for 6 s at a dead link between pod-mates, in one run. The pod then rolls back once.

@@ -108,6 +108,8 @@ void PublicationStore::keep_mirrored() {
 }
 
 void PublicationStore::note_mirrored(const Item& item, MachineId holder) {
+  // A holder that lacks no piece sends no Fetch, and a replay may offer the same item again.
+  context_.post.waits().settle(holder, Wait::for_copy(Wait::Kind::kOffer, item));
   const auto found = entries_.find(item);
   if (found == entries_.end() || std::ranges::count(found->second.also_on, holder) > 0) return;
   found->second.also_on.push_back(holder);

@@ -88,9 +88,11 @@ class Forecast {
 
   // Returns the clock at the end.
   Clock run() {
-    Clock clock = Clock::from(
-        problem_, has_early_loops_ ? Evidence{{pool_.speed(job_)}} : pool_.all(job_, problem_),
-        from_, pool_.levels(job_));
+    // Saves hold these reads, in this order.
+    const Levels levels = pool_.levels(job_);
+    const Evidence first =
+        has_early_loops_ ? Evidence{{pool_.speed(job_)}} : pool_.all(job_, problem_);
+    Clock clock = Clock::from(problem_, first, from_, levels);
     if (problem_.time_step && !frames_ && !meetings_) {
       // Nothing needs all machines to reach the same step.
       const Index steps = fixed_step_count(problem_);

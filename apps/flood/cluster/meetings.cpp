@@ -32,6 +32,24 @@ Updates::News news_of(Updates& updates, double now) {
   }
 }
 
+// For a run that is asked to finish. It takes updates up to its end, but no longer duration, such
+// as the scenario's own once it has been cut short.
+Updates::News last_news_of(Updates& updates, double now) {
+  const Problem& problem = updates.problem();
+  if (now >= problem.duration) return {};
+  Updates::News news = news_of(updates, now);
+  const std::string of_duration = "kept the old " + problem.feeds[kDurationFeed].name + ":";
+  std::erase_if(news.refusals, [&](const std::string& refusal) {
+    return refusal.find(of_duration) != std::string::npos;
+  });
+  std::erase_if(news.rows, [&](const FeedRow& row) {
+    return row.feed == kDurationFeed && row.value > problem.duration;
+  });
+  if (std::ranges::count(news.rows, kDurationFeed, &FeedRow::feed) == 0)
+    std::ranges::copy(updates.end_soon(now).rows, std::back_inserter(news.rows));
+  return news;
+}
+
 }  // namespace
 
 Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
@@ -125,15 +143,15 @@ std::vector<FeedRow> Meetings::recorded() const try {
   return {};
 }
 
-// Updates that are owed come first, each at the time that it had.
+// Updates that are owed come first, each at the time that it had. An early end waits for them.
 Updates::News Meetings::next_news(double now) {
   if (!shown_) {
     shown_ = recorded();
     if (!owed().empty()) updates_.drop_withdrawn(*shown_, now);
   }
-  if (job_.untyped().look_for_finish() && !updates_.taken().empty()) return updates_.end_soon(now);
+  const bool is_finishing = job_.untyped().look_for_finish() && !updates_.taken().empty();
   const std::span<const FeedRow> rows = owed();
-  if (rows.empty()) return news_of(updates_, now);
+  if (rows.empty()) return is_finishing ? last_news_of(updates_, now) : news_of(updates_, now);
   Updates::News news;
   for (const FeedRow& row : rows) {
     if (row.taken_at > now || row.taken_at != rows.front().taken_at) break;

@@ -154,60 +154,55 @@ void PodMember::receive(Letter letter) {
     context_.stirred = context_.stirred || context_.decisions != before;
   };
   std::visit(
-      Overloaded{[&](RoundMessage& message) { pass_on(from, std::move(message)); },
-                 [&](Query& query) {
-                   for (const Lookup& lookup : query.lookups) {
-                     const auto owner =
-                         workers_by_seat_.find(context_.seating.seat_of(lookup.owner));
-                     if (owner != workers_by_seat_.end()) owner->second.note_read(lookup);
-                   }
-                   read_server_.receive(from, std::move(query));
-                 },
-                 [&](Answer& answer) { take(from.id, std::move(answer)); },
-                 [&](WantImage& want) { image_store_.serve(from, want.item); },
-                 [&](ReadingImage& word) { image_store_.note_reading(word.item); },
-                 [&](Offer& offer) {
-                   if (term_->has_orders && letter.postmark.view == view().number)
-                     image_store_.expect(offer.item, from.id);
-                   copy_receiver_.receive(from, std::move(offer));
-                 },
-                 [&](Fetch& fetch) {
-                   image_store_.note_use(fetch.item);
-                   copier_.serve(from, fetch);
-                 },
-                 [&](Pieces& pieces) { copy_receiver_.receive(from, pieces); },
-                 [&](Mirrored& mirrored) {
-                   // A holder that has all the pieces answers an offer with no fetch.
-                   const Wait offer = Wait::for_copy(Wait::Kind::kOffer, mirrored.item);
-                   context_.post.waits().settle(from.id, offer);
-                   publication_store_.note_mirrored(mirrored.item, from.id);
-                 },
-                 [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
-                 [&](CauseMessage& word) { causes_.receive(from, std::move(word)); },
-                 [&](Report& report) {
-                   learn(report.decisions);
-                   if (term_->leader && context_.post.is_newest(letter))
-                     term_->leader->receive(from.id, std::move(report));
-                 },
-                 [&](Orders& orders) {
-                   learn(orders.decisions);
-                   if (orders.standing.view == view().number && context_.post.is_newest(letter)) {
-                     obey(std::move(orders));
-                   }
-                 },
-                 [&](Bulletin& bulletin) {
-                   learn(bulletin.decisions);
-                   pod_summaries_.learn(std::move(bulletin));
-                 },
-                 [&](AlsoSilent& word) {
-                   term_->failure_detector.confirm(word);
-                   context_.stirred = true;
-                 },
-                 [&](Overdue& tip) {
-                   term_->failure_detector.look_into(tip);
-                   context_.stirred = true;
-                 },
-                 [](auto&) {}},
+      Overloaded{
+          [&](RoundMessage& message) { pass_on(from, std::move(message)); },
+          [&](Query& query) {
+            for (const Lookup& lookup : query.lookups) {
+              const auto owner = workers_by_seat_.find(context_.seating.seat_of(lookup.owner));
+              if (owner != workers_by_seat_.end()) owner->second.note_read(lookup);
+            }
+            read_server_.receive(from, std::move(query));
+          },
+          [&](Answer& answer) { take(from.id, std::move(answer)); },
+          [&](WantImage& want) { image_store_.serve(from, want.item); },
+          [&](ReadingImage& word) { image_store_.note_reading(word.item); },
+          [&](Offer& offer) {
+            if (term_->has_orders && letter.postmark.view == view().number)
+              image_store_.expect(offer.item, from.id);
+            copy_receiver_.receive(from, std::move(offer));
+          },
+          [&](Fetch& fetch) {
+            image_store_.note_use(fetch.item);
+            copier_.serve(from, fetch);
+          },
+          [&](Pieces& pieces) { copy_receiver_.receive(from, pieces); },
+          [&](Mirrored& mirrored) { publication_store_.note_mirrored(mirrored.item, from.id); },
+          [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
+          [&](CauseMessage& word) { causes_.receive(from, std::move(word)); },
+          [&](Report& report) {
+            learn(report.decisions);
+            if (term_->leader && context_.post.is_newest(letter))
+              term_->leader->receive(from.id, std::move(report));
+          },
+          [&](Orders& orders) {
+            learn(orders.decisions);
+            if (orders.standing.view == view().number && context_.post.is_newest(letter)) {
+              obey(std::move(orders));
+            }
+          },
+          [&](Bulletin& bulletin) {
+            learn(bulletin.decisions);
+            pod_summaries_.learn(std::move(bulletin));
+          },
+          [&](AlsoSilent& word) {
+            term_->failure_detector.confirm(word);
+            context_.stirred = true;
+          },
+          [&](Overdue& tip) {
+            term_->failure_detector.look_into(tip);
+            context_.stirred = true;
+          },
+          [](auto&) {}},
       letter.message);
 }
 

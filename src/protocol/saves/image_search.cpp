@@ -71,6 +71,10 @@ std::vector<Member> strangers(const Context& context, Seat seat) {
       if (!includes(machines, machine.id)) machines.push_back(machine);
     }
   }
+  // Today's holders are asked anyway.
+  const auto holders = roster.file_holders(seat);
+  std::ranges::stable_partition(machines,
+                                [&](const Member& m) { return !includes(holders, m.id); });
   return machines;
 }
 

@@ -131,6 +131,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [A slope for each side of a box](stencil-reach-map.md)
 - [Costs from the sweeps' own time](stencil-timed-costs.md)
 - [The forecast on the largest fleet](the-largest-fleet.md)
+- [Where the cuts, the swaps and the arrays stand](after-the-timelines.md)
 
 ## The flood model
 

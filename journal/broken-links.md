@@ -57,4 +57,4 @@ The wait now also ends when the holder is known to have the publication. Of 180 
 On real agents in network namespaces, the forecast stood still for 6 s at a dead link between pod-mates, in one run. The pod then rolls back once.
 A loser that stays broken is tried again after 30 s, 2 minutes, 8 minutes and so on, if a pod needs a spare, and each try costs those seconds again. The spares' roll call uses small letters, so it does not catch a wrong MTU.
 
-A link that passes the bulk lane's connection and drops only the step lane's still halts the job at the cut-off time.
+A link that passes only one lane's connection is [dialled again](bugs/a-stuck-step-connection-halts-a-calm-job.md), and then one end gives way.

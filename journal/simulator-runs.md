@@ -140,9 +140,3 @@ which the simulator took for safe, since the pod had two other machines. The sto
 The stop, with a job save, is what [the manual](../docs/guarantees.md#time-limits) says of a drain that would leave one domain. Bringing the slow machine back did not help: it is kept out, and a drain takes no such spare.
 The check still allows no halt. The simulator now adds a host when a swap leaves a pod fewer than two domains that are not being drained, as it does when a pod's last resort is drained.
 A drain could instead take a machine that is kept out only for its slowness. We have not tried that.
-
-## An answered offer that counted as a stall
-
-Seed 2000000746 halted and blamed a sound link's MTU. Only a fetch settled the wait for an offer, but a holder that has all the pieces of a publication answers `Mirrored` at once.
-Two rollbacks had the same publication offered at 0.8, 4.6 and 6.9 s. Each offer was answered within 6 ms, yet they counted as one wait, longer than the cut-off time of 6 s.
-`Mirrored` now settles the wait too. That changed the events of 5 schedules in 300, and all 300 pass.

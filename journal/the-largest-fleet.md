@@ -22,7 +22,7 @@ The path stays on one machine for 5 to 15 s at a time, which steps, packs and lo
 
 ## 4,096 agents
 
-**They still do not finish, but the job no longer halts.** With 64 spares and no faults, all workers ran after 21 s and the first pod stepped after 75. Two job saves were made. At its limit of 330 s the job was at superstep 15, of about 55.
+**They still do not finish, but the job no longer halts.** With 64 spares and no faults, all workers ran after 21 s and the first pod stepped after 75. Two job saves were made. At its limit of 330 s the job was at superstep 15. The run on 448 machines had over 50.
 
 There were 145 faults, all of live machines, against 18 in the 183 s of [the run before](ring-on-real-machines.md#4096-agents). In 139 a machine was silent, and in 6 one gave way for a link. Four more machines were swapped for slow round trips, and links were dialled again 284 times.
 The faults come in bursts, and by host: one host had 14, and four others 8 each. Nine agents, nine workers and the tunnels share each core. We have not told stalls of a whole host from the product's own load, nor found whether the second guardian or the redials add to them.
